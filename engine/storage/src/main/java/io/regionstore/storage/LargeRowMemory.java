@@ -3,6 +3,7 @@ package io.regionstore.storage;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The limits on large rows that all shards of a process share. Each limit of a shard admits one
@@ -25,6 +26,7 @@ public final class LargeRowMemory {
   private final SharedMemoryBudget jobBudget = new SharedMemoryBudget(ROW_BUDGET_BYTES);
   private final SharedMemoryBudget payloadBudget = new SharedMemoryBudget(PAYLOAD_BUDGET_BYTES);
   private final Map<StorageEngine, Long> maxMemtableBytesByEngine = new ConcurrentHashMap<>();
+  private final AtomicInteger suspendedRequestCount = new AtomicInteger();
 
   /** Returns the bound on the large rows that requests read or write, until their responses. */
   public SharedMemoryBudget getRequestBudget() {
@@ -39,6 +41,15 @@ public final class LargeRowMemory {
   /** Returns the bound on the encoded size of the large writes and updates in progress. */
   public SharedMemoryBudget getPayloadBudget() {
     return payloadBudget;
+  }
+
+  /** Returns whether a request retains a large row after {@link RowReservation#suspendRequest}. */
+  public boolean hasSuspendedRequest() {
+    return suspendedRequestCount.get() > 0;
+  }
+
+  void addSuspendedRequests(int requestCount) {
+    suspendedRequestCount.addAndGet(requestCount);
   }
 
   /** Counts the memtables of a shard's {@code engine} until {@code removal} completes. */

@@ -174,8 +174,7 @@ public final class LsmStorageEngine implements StorageEngine {
 
   @Override
   public RowReservation createRowReservation(IntSupplier requestBytes) {
-    return new RowReservation(
-        largeRows.getRequestBudget(), jobResources.environment().getEventLoop(), requestBytes);
+    return new RowReservation(largeRows, jobResources.environment().getEventLoop(), requestBytes);
   }
 
   @Override

@@ -18,17 +18,20 @@ public final class RowReservation {
   private record Grant(
       SharedMemoryBudget.Reservation reservation, CompletableFuture<Void> release) {}
 
+  private final LargeRowMemory memory;
   private final SharedMemoryBudget budget;
   private final Executor loop;
   private final IntSupplier requestBytes;
   private @Nullable Grant grant;
+  private boolean isSuspended;
 
   /** The largest size that {@link #reserveBytes} has failed to reserve, or 0. */
   private long deniedBytes;
 
   /** A reservation is at least {@code requestBytes}, since the request is retained with it. */
-  RowReservation(SharedMemoryBudget budget, Executor loop, IntSupplier requestBytes) {
-    this.budget = budget;
+  RowReservation(LargeRowMemory memory, Executor loop, IntSupplier requestBytes) {
+    this.memory = memory;
+    this.budget = memory.getRequestBudget();
     this.loop = loop;
     this.requestBytes = requestBytes;
   }
@@ -70,7 +73,25 @@ public final class RowReservation {
     return acquireGrant(sizeBytes).thenRun(() -> {});
   }
 
+  public boolean isHeld() {
+    return grant != null;
+  }
+
+  /**
+   * Passes the reserved bytes to reads. In exchange, the process takes no write of a large row
+   * until {@link #releaseBytes}, which bounds the memory of the suspended requests.
+   */
+  public void suspendRequest() {
+    memory.addSuspendedRequests(1);
+    releaseBytes();
+    isSuspended = true;
+  }
+
   public void releaseBytes() {
+    if (isSuspended) {
+      isSuspended = false;
+      memory.addSuspendedRequests(-1);
+    }
     if (grant != null) {
       grant.release().complete(null);
       grant = null;

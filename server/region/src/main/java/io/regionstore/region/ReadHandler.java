@@ -204,6 +204,11 @@ final class ReadHandler {
 
   <T extends MessageLite> CompletableFuture<T> holdResponse(
       T response, CompletableFuture<Void> barrier, ReadContext context) {
+    // The wait has no bound, and held responses would exclude the reads of other rows.
+    if (host.log().isOutOfSpace() && !host.log().awaitDurable(context.getNewestLsn()).isDone()) {
+      return Futures.fail(ErrorCode.UNAVAILABLE, OverloadCause.DISK_FULL.getMessage());
+    }
+
     long sizeBytes = BYTES_PER_HELD_RESPONSE + response.getSerializedSize();
     heldBytes += sizeBytes;
     return barrier

@@ -125,7 +125,9 @@ public final class RegionHost {
             scheduler,
             host.statistics(),
             host.cluster()::getClusterTimeMicros,
-            announcer::announceLongStep);
+            announcer::announceLongStep,
+            process.environment().getEventLoop(),
+            log::isOutOfSpace);
     var presorter = new RequestPresorter(process.environment());
     readHandler = new ReadHandler(host, router, runner);
     multiScanHandler = new MultiScanHandler(host, router, runner, readHandler);

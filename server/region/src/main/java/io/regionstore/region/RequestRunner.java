@@ -4,14 +4,17 @@ import io.regionstore.protocol.Rejection;
 import io.regionstore.region.RequestTrace.Phase;
 import io.regionstore.runtime.ArrayScope;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.ReadContext;
 import io.regionstore.storage.RowReservation;
 import io.regionstore.storage.StorageEngine;
 import io.regionstore.storage.WouldBlockException;
+import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -27,6 +30,8 @@ final class RequestRunner {
 
   /** Each client gets a new random priority this often, so that none starves. */
   private static final long PRIORITY_PERIOD_MICROS = 4_000_000;
+
+  private static final Duration SPACE_CHECK_INTERVAL = Duration.ofMillis(500);
 
   /** The work of a request within one task of the event loop. */
   interface Step<T> {
@@ -49,6 +54,8 @@ final class RequestRunner {
   private final RequestStatistics statistics;
   private final LongSupplier clusterTimeMicros;
   private final Runnable longStepListener;
+  private final EventLoop loop;
+  private final BooleanSupplier isLogOutOfSpace;
 
   /** The size of the scheduled requests that wait after a {@link WouldBlockException}. */
   private long blockedBytes;
@@ -58,7 +65,11 @@ final class RequestRunner {
       RequestScheduler scheduler,
       RequestStatistics statistics,
       LongSupplier clusterTimeMicros,
-      Runnable longStepListener) {
+      Runnable longStepListener,
+      EventLoop loop,
+      BooleanSupplier isLogOutOfSpace) {
+    this.loop = loop;
+    this.isLogOutOfSpace = isLogOutOfSpace;
     this.clusterTimeMicros = clusterTimeMicros;
     this.engine = engine;
     this.scheduler = scheduler;
@@ -254,6 +265,24 @@ final class RequestRunner {
     @Override
     void endStep(Phase nextPhase) {
       statistics.endStep(trace, nextPhase);
+      if (nextPhase == Phase.LOG && rowReservation.isHeld()) {
+        scheduleSpaceCheck();
+      }
+    }
+
+    /** A wait for disk space has no bound, so it must not keep other large rows from being read. */
+    private void scheduleSpaceCheck() {
+      EventLoop.ScheduledTask check =
+          loop.schedule(
+              SPACE_CHECK_INTERVAL,
+              () -> {
+                if (isLogOutOfSpace.getAsBoolean()) {
+                  rowReservation.suspendRequest();
+                } else {
+                  scheduleSpaceCheck();
+                }
+              });
+      var _ = result.whenComplete((_, _) -> check.cancel());
     }
 
     @Override

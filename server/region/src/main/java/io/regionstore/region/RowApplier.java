@@ -78,6 +78,10 @@ final class RowApplier {
         && host.processBudgets().largeRows.hasMemtableExcess(host.engine())) {
       throw new StoreException(ErrorCode.UNAVAILABLE, OverloadCause.MEMTABLE_MEMORY.getMessage());
     }
+    if (entryBytes > LargeRowMemory.MAX_SMALL_ROW_BYTES
+        && host.processBudgets().largeRows.hasSuspendedRequest()) {
+      throw new StoreException(ErrorCode.UNAVAILABLE, OverloadCause.DISK_FULL.getMessage());
+    }
 
     context.reserveRowMemory(entryBytes);
   }

@@ -34,7 +34,9 @@ class RequestRunnerTest {
           new RequestScheduler(loop, 2L * REQUEST_BYTES, () -> 0),
           statistics,
           () -> 0,
-          () -> {});
+          () -> {},
+          loop,
+          () -> false);
 
   @Test
   void rejectsBlockedRequestsAboveTheLimitOnTheirBytes() {

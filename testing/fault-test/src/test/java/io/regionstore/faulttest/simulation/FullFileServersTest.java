@@ -2,11 +2,13 @@ package io.regionstore.faulttest.simulation;
 
 import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.client.AsyncTable;
 import io.regionstore.client.RowMutation;
+import io.regionstore.client.RowUpdate;
 import io.regionstore.client.Scan;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.client.UndoMode;
@@ -124,6 +126,37 @@ class FullFileServersTest {
     assertThat(write).isNotDone();
     setFreeBytes(1 << 30);
     script.await(write);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void servesLargeRowWhileLargeWriteHasNoSpace(boolean readsWaitingRow) {
+    String flushedValue = createValue(20);
+    script.put("flushed", flushedValue);
+    script.await(script.admin.flushTable(TABLE));
+    setFreeBytes(0);
+    CompletableFuture<?> write =
+        script.table.update(
+            RowUpdate.create("large")
+                .withAppend(FAMILY, new byte[] {1}, createValue(120).getBytes(UTF_8))
+                .withAppend(FAMILY, new byte[] {2}, createValue(120).getBytes(UTF_8)));
+    runWithoutFreeSpace(Duration.ofSeconds(3));
+    List<CompletableFuture<?>> waitingReads =
+        Stream.<CompletableFuture<?>>generate(
+                () -> script.createClient().getAsyncTable(TABLE).get("large"))
+            .limit(readsWaitingRow ? 4 : 0)
+            .toList();
+    runWithoutFreeSpace(Duration.ofSeconds(3));
+
+    for (String key : List.of("first", "flushed")) {
+      assertThat(script.simulation.await(script.table.get(key), Duration.ofSeconds(2))).isPresent();
+    }
+    assertThat(write).isNotDone();
+    assertThat(waitingReads).noneMatch(CompletableFuture::isDone);
+    setFreeBytes(1 << 30);
+    script.await(write);
+    waitingReads.forEach(script::await);
+    script.put("later", flushedValue);
   }
 
   @Test

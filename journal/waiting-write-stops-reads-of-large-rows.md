@@ -1,0 +1,16 @@
+# On full disks, one waiting write stops all reads of large rows
+
+An independent model tester filled the file servers' disks during an append of 32 MB. A get of a flushed row of 2 MB in another table then timed out until space was freed, in 2 of 2 runs.
+
+**Cause.** It was a regression of the [shared budget for large rows](large-rows-on-many-shards.md). A request kept its reservation until its response, and a wait for disk space has no bound.
+Reads of the waiting row had a similar effect: their held responses filled the shard's limit, and then it rejected every read.
+
+**Fix.** A request that waits for a log without space passes its reservation on after 0.5 s (`RowReservation.suspendRequest`). Until it ends, the process rejects writes of large rows with `disk_full`, which bounds the retained memory.
+A read of an entry that waits for space is rejected retryably, and is not held.
+
+**Rejected.** Releasing every reservation before the wait for the log: each shard could then retain a full row with its log entry. A second budget for writes: a read of the waiting row would still hold the first.
+
+**Cost.** A client that reads a waiting row repeats its call until the write is durable.
+
+**Tests.** Both cases of `FullFileServersTest.servesLargeRowWhileLargeWriteHasNoSpace` failed without the fix, and the second without its rule for reads. The tester's script passes.
+The test's first versions passed without the fix: a large put is staged before it reserves memory, an unbounded wait outlasted the stall, and one client's gets share a request.
