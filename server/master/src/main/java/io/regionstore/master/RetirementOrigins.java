@@ -4,6 +4,7 @@ import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.RetiredRules;
 import io.regionstore.protocol.RetirementOrigin;
 import io.regionstore.protocol.TableSchema;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -22,13 +23,18 @@ final class RetirementOrigins {
     if (!rules.hasMinRetiredAtMicros() && (stepMicros < 0 || !isAhead(origin))) {
       return origin;
     }
+    long downtimeMicros = suspendMicros + (includesDowntime ? stepMicros : 0);
+    // A downtime can also hide the correction of clocks that were behind. Assuming so would expire
+    // cells that the restored table has shown.
+    if (origin.getIsRestored() && isAheadWithinPendingSteps(rules)) {
+      downtimeMicros = Math.min(0, downtimeMicros);
+    }
+    long jumpMicros = includesDowntime ? 0 : stepMicros;
     return origin.toBuilder()
-        .setStepSumMicros(origin.getStepSumMicros() + stepMicros + suspendMicros)
-        .setJumpSumMicros(origin.getJumpSumMicros() + (includesDowntime ? 0 : stepMicros))
+        .setStepSumMicros(origin.getStepSumMicros() + jumpMicros + downtimeMicros)
+        .setJumpSumMicros(origin.getJumpSumMicros() + jumpMicros)
         .setHasStepBack(origin.getHasStepBack() || stepMicros < 0)
-        .setMaxDowntimeMicros(
-            Math.max(
-                origin.getMaxDowntimeMicros(), suspendMicros + (includesDowntime ? stepMicros : 0)))
+        .setMaxDowntimeMicros(Math.max(origin.getMaxDowntimeMicros(), downtimeMicros))
         .build();
   }
 
@@ -37,11 +43,15 @@ final class RetirementOrigins {
     return computeUpperBoundMicros(origin) < origin.getTimeMicros();
   }
 
+  /** Returns whether jumps have measured an error that the steps before the retirement contain. */
+  static boolean isErrorSizeKnown(RetiredRules rules) {
+    return isCorrectedByJumps(rules.getOrigin()) && isAheadWithinPendingSteps(rules);
+  }
+
   /** Returns an upper bound on the true time of the retirement, if the clocks are correct now. */
   static long computeUpperBoundMicros(RetirementOrigin origin) {
-    // No later downtime is long enough to contain the start of the error that the jumps corrected.
     long correctionMicros =
-        isStepBack(origin.getJumpSumMicros() + origin.getMaxDowntimeMicros())
+        isCorrectedByJumps(origin)
             ? Math.min(origin.getJumpSumMicros(), origin.getStepSumMicros())
             : origin.getStepSumMicros();
     return isStepBack(correctionMicros)
@@ -55,7 +65,18 @@ final class RetirementOrigins {
         && !ClusterTimes.isStep(presentOrigin.getJumpSumMicros());
   }
 
-  /** Returns the element of {@code schemas} that records the same change as {@code rules}. */
+  /** Returns whether the clocks had jumped back at the backup, and may not have returned yet. */
+  static boolean mayBeBehindSinceBackup(
+      RetirementOrigin backupOrigin, RetirementOrigin presentOrigin, ClusterTimes times) {
+    return isStepBack(backupOrigin.getJumpSumMicros())
+        && isStepBack(presentOrigin.getJumpSumMicros())
+        && isStepBack(times.nowMicros() - times.latestMicros());
+  }
+
+  /**
+   * Returns the element of {@code schemas} that records the same change as {@code rules}. It
+   * prefers one that is not restored, because that has followed every step.
+   */
   static Optional<RetiredRules> findSameRetirement(RetiredRules rules, List<TableSchema> schemas) {
     return schemas.stream()
         .flatMap(schema -> schema.getRetiredRulesList().stream())
@@ -64,7 +85,21 @@ final class RetirementOrigins {
                 other.hasOrigin()
                     && other.getOrigin().getTimeMicros() == rules.getOrigin().getTimeMicros()
                     && other.getRules().equals(rules.getRules()))
-        .findFirst();
+        .min(Comparator.comparing(other -> other.getOrigin().getIsRestored()));
+  }
+
+  /**
+   * Returns whether the time was ahead by at most the steps that were pending at the retirement.
+   */
+  private static boolean isAheadWithinPendingSteps(RetiredRules rules) {
+    return rules.hasMinRetiredAtMicros()
+        && isAhead(rules.getOrigin())
+        && !isStepBack(computeUpperBoundMicros(rules.getOrigin()) - rules.getMinRetiredAtMicros());
+  }
+
+  /** Returns whether no later downtime can contain the start of the error that jumps corrected. */
+  private static boolean isCorrectedByJumps(RetirementOrigin origin) {
+    return isStepBack(origin.getJumpSumMicros() + origin.getMaxDowntimeMicros());
   }
 
   private static boolean isStepBack(long changeMicros) {

@@ -2,6 +2,7 @@ package io.regionstore.master;
 
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.RetiredRules;
+import io.regionstore.protocol.RetirementOrigin;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.storage.row.Retention;
 import java.util.List;
@@ -83,7 +84,9 @@ record RetirementTimes(
 
   private static long computeExportTimeMicros(RetiredRules rules, long jumpMicros) {
     return rules.hasMinRetiredAtMicros()
-        ? excludeJumps(rules, getTimeByClocksMicros(rules), jumpMicros)
+        ? Math.min(
+            excludeJumps(rules, getTimeByClocksMicros(rules), jumpMicros),
+            RetirementOrigins.isErrorSizeKnown(rules) ? rules.getRetiredAtMicros() : Long.MAX_VALUE)
         : rules.getRetiredAtMicros();
   }
 
@@ -103,26 +106,48 @@ record RetirementTimes(
 
   private RetiredRules importRules(RetiredRules rules, List<TableSchema> clusterSchemas) {
     RetiredRules.Builder imported = clearRevisionState(rules).setLaterJumpMicros(jumpMicros);
-    RetirementOrigins.findSameRetirement(rules, clusterSchemas)
-        .ifPresent(
-            source -> {
-              if (source.hasMinRetiredAtMicros() || RetirementOrigins.isAhead(source.getOrigin())) {
-                imported.setOrigin(source.getOrigin().toBuilder().setIsRestored(true));
-              }
-              if (RetirementOrigins.wasBehindAtBackup(rules.getOrigin(), source.getOrigin())) {
-                imported.setRetiredAtMicros(
-                    Math.max(
-                        rules.getRetiredAtMicros(), computeExportTimeMicros(source, jumpMicros)));
-              }
-            });
-    // A retirement that follows its restore is wrong. The restore's time follows the jumps.
-    if (isLater(imported.getRetiredAtMicros() + jumpMicros, times.nowMicros())) {
-      imported
-          .setLaterJumpMicros(times.nowMicros() - imported.getRetiredAtMicros())
-          .setJumpBeforeRestoreMicros(
-              RetirementOrigins.isAhead(imported.getOrigin()) ? 0 : jumpMicros);
+    RetiredRules source = RetirementOrigins.findSameRetirement(rules, clusterSchemas).orElse(null);
+    if (source != null) {
+      if (source.hasMinRetiredAtMicros() || RetirementOrigins.isAhead(source.getOrigin())) {
+        imported.setOrigin(source.getOrigin().toBuilder().setIsRestored(true));
+      }
+      if (followsSourceTime(rules, source)) {
+        return reviseTime(source.toBuilder().setOrigin(imported.getOrigin()).build());
+      }
+      if (RetirementOrigins.wasBehindAtBackup(rules.getOrigin(), source.getOrigin())) {
+        imported.setRetiredAtMicros(
+            Math.max(rules.getRetiredAtMicros(), computeExportTimeMicros(source, jumpMicros)));
+      }
     }
-    return reviseTime(imported.build());
+    return reviseTime(
+        isLater(imported.getRetiredAtMicros() + jumpMicros, times.nowMicros())
+            ? correctFutureTime(imported.build())
+            : imported.build());
+  }
+
+  /** A retirement that follows its restore is wrong, so another time follows the jumps instead. */
+  private RetiredRules correctFutureTime(RetiredRules rules) {
+    RetirementOrigin origin = rules.getOrigin();
+    if (RetirementOrigins.isErrorSizeKnown(rules)) {
+      return rules.toBuilder()
+          .setLaterJumpMicros(
+              RetirementOrigins.computeUpperBoundMicros(origin) - rules.getRetiredAtMicros())
+          .build();
+    }
+    return rules.toBuilder()
+        .setLaterJumpMicros(times.nowMicros() - rules.getRetiredAtMicros())
+        .setJumpBeforeRestoreMicros(RetirementOrigins.isAhead(origin) ? 0 : jumpMicros)
+        .build();
+  }
+
+  /** Returns whether the backup has a step back that the provisional {@code source} can revert. */
+  private boolean followsSourceTime(RetiredRules rules, RetiredRules source) {
+    if (!source.hasMinRetiredAtMicros() || source.getOrigin().getIsRestored()) {
+      return false;
+    }
+    return RetirementOrigins.wasBehindAtBackup(rules.getOrigin(), source.getOrigin())
+        || (RetirementOrigins.mayBeBehindSinceBackup(rules.getOrigin(), source.getOrigin(), times)
+            && !isLater(source.getRetiredAtMicros(), rules.getRetiredAtMicros()));
   }
 
   /** Returns {@code rules} without the fields that a revision adds. */

@@ -267,6 +267,41 @@ class ClockHistoryTest {
         });
   }
 
+  /**
+   * The restore can precede the wrong time of the rule change, or follow the source's final one.
+   */
+  @Test
+  void noDowntimeOrBackupAfterRestoreRevertsCorrection() {
+    runHistories(
+        history -> {
+          history.restartWithError(history.chooseErrorMicros());
+          history.retireRule();
+          TableSchema backup = history.createBackup();
+          history.setError(0);
+          history.advanceTime(history.chooseDurationMicros() * history.random.nextInt(50));
+          history.restoreBackup(backup);
+          history.suspendMachine();
+          history.runDowntimes();
+          assertThat(history.createBackup().getRetiredRules(0).getRetiredAtMicros())
+              .isEqualTo(history.trueRetirementTimesMicros.getFirst());
+          assertThat(history.finalizeRetirementErrors()).containsExactly(0L);
+        });
+  }
+
+  @Test
+  void restoreFollowsLaterCorrectionOfClocksThatWereBehindAtBackup() {
+    runHistories(
+        history -> {
+          history.restartWithError(0);
+          history.retireRule();
+          history.setError(-history.chooseErrorMicros());
+          history.restoreBackup(history.createBackup());
+          history.advanceTime(history.chooseDurationMicros());
+          history.setError(0);
+          assertThat(history.finalizeRetirementErrors()).containsExactly(0L);
+        });
+  }
+
   @Test
   void restoreFollowsCorrectionOfClocksThatWereBehindAtBackup() {
     runHistories(
@@ -289,17 +324,21 @@ class ClockHistoryTest {
     runHistories(
         history -> {
           history.restartWithError(0);
+          long downtimeMicros = history.trueMicros - history.computeTimes().erasureMicros();
           history.retireRule();
           TableSchema backup = history.createBackup();
           history.advanceTime(DELAY_MICROS + history.random.nextLong(-60, 60) * MINUTE_MICROS);
-          history.setError(-history.chooseDurationMicros());
+          boolean isProvisional = history.schema.getRetiredRules(0).hasMinRetiredAtMicros();
+          long stepBackMicros = history.chooseDurationMicros();
+          history.setError(-stepBackMicros);
           history.advanceTime(history.chooseDurationMicros());
           boolean isRestoredDuringError = history.random.nextBoolean();
           if (isRestoredDuringError) {
             history.restoreBackup(backup);
             history.advanceTime(DELAY_MICROS / 2);
           }
-          if (history.random.nextBoolean()) {
+          boolean isCorrectedWhileDown = history.random.nextBoolean();
+          if (isCorrectedWhileDown) {
             history.restartWithError(0);
           } else {
             history.setError(0);
@@ -307,7 +346,14 @@ class ClockHistoryTest {
           if (!isRestoredDuringError) {
             history.restoreBackup(backup);
           }
-          assertThat(history.finalizeRetirementErrors()).containsExactly(0L);
+          // The steps of noDowntimeOrBackupAfterRestoreRevertsCorrection, so the cells are kept.
+          boolean isAmbiguous =
+              isProvisional
+                  && stepBackMicros <= downtimeMicros
+                  && isRestoredDuringError
+                  && isCorrectedWhileDown;
+          assertThat(history.finalizeRetirementErrors())
+              .containsExactly(isAmbiguous ? -stepBackMicros : 0L);
         });
   }
 

@@ -370,15 +370,33 @@ class ClockCorrectionTest {
     script.await(script.createClient().getAsyncTable(TABLE).deletePrefix(QUALIFIER));
     stepClocks(Duration.ZERO);
 
-    NetworkRule lostResponse =
-        script
-            .simulation
-            .getNetwork()
-            .dropMessages(NetworkRule.matchReplies(DataMethods.DELETE_RANGE))
-            .limitTo(1);
+    NetworkRule lostResponse = dropRangeDeleteResponse();
     script.await(script.table.deletePrefix(QUALIFIER));
 
     assertThat(lostResponse.getMatchCount()).isEqualTo(1);
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void retriesRangeDeleteWithLostResponseAfterManyRangeDeletesDuringError() {
+    stepClocks(Duration.ofDays(1));
+    AsyncTable table = script.createClient().getAsyncTable(TABLE);
+    for (int index = 0; index < 1_000; index++) {
+      script.await(table.deletePrefix(QUALIFIER));
+    }
+    stepClocks(Duration.ZERO);
+
+    dropRangeDeleteResponse();
+
+    assertUnknownOutcome(script.table.deletePrefix(QUALIFIER).thenApply(_ -> 1L));
+  }
+
+  private NetworkRule dropRangeDeleteResponse() {
+    return script
+        .simulation
+        .getNetwork()
+        .dropMessages(NetworkRule.matchReplies(DataMethods.DELETE_RANGE))
+        .limitTo(1);
   }
 
   @Test
@@ -636,6 +654,19 @@ class ClockCorrectionTest {
 
   @Test
   @Tag("expected-failure")
+  void retriesIncrementWithLostResponseBeforeClientObservesCorrection() {
+    stepClocks(Duration.ofHours(-1));
+    AsyncTable table = script.openTableWithLocationOf("counter");
+    stepClocks(Duration.ZERO);
+    script.await(script.createClient().getAsyncTable(TABLE).increment("row", FAMILY, "q", 1));
+    script.simulation.runFor(Duration.ofMinutes(6));
+    compactTable();
+
+    assertUnknownOutcome(incrementWithLostResponse(table));
+  }
+
+  @Test
+  @Tag("expected-failure")
   void retriesIncrementWithLostResponseWhileClocksAreBehind() {
     script.await(incrementCounter("row"));
     script.simulation.runFor(Duration.ofMinutes(20));
@@ -646,11 +677,12 @@ class ClockCorrectionTest {
   }
 
   private void assertLostResponseGivesUnknownOutcome() {
+    assertUnknownOutcome(incrementWithLostResponse());
+  }
+
+  private void assertUnknownOutcome(CompletableFuture<Long> write) {
     String outcome =
-        script.await(
-            incrementWithLostResponse()
-                .thenApply(String::valueOf)
-                .exceptionally(Throwable::toString));
+        script.await(write.thenApply(String::valueOf).exceptionally(Throwable::toString));
 
     assertExpectedFailure(outcome, "1");
     assertThat(outcome).containsIgnoringCase("unknown");
@@ -750,7 +782,73 @@ class ClockCorrectionTest {
     createBackupWithFutureRuleChange(directory, purgesTable);
     script.simulation.runFor(Duration.ofMinutes(7));
 
-    assertThat(restoreAndScan(directory)).containsExactly("value");
+    assertRestoredValues(restoreAndScan(directory), /* hasSourceTime= */ !purgesTable);
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void restoreOfPurgedTableReturnsNoExpiredCellIfRuleChangeIsStillInFuture(
+      @TempDir Path directory) {
+    createBackupWithFutureRuleChange(directory, /* purgesTable= */ true);
+
+    assertExpectedFailure(restoreAndScan(directory), List.of("value"));
+  }
+
+  @Test
+  void restartAfterRestoreExpiresNoCell(@TempDir Path directory) {
+    relaxRuleWhileCounterIsHidden(this::restartOneMinuteAhead);
+    assertThat(restoreAfterCorrection(directory)).hasSize(1);
+
+    restartCluster(Duration.ZERO);
+
+    assertThat(script.scanValues("restored")).hasSize(1);
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void restartBetweenCorrectionAndRestoreExpiresNoCell(@TempDir Path directory) {
+    relaxRuleWhileCounterIsHidden(this::restartOneMinuteAhead);
+    script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
+    stepClocks(Duration.ZERO);
+
+    restartCluster(Duration.ZERO);
+
+    assertExpectedFailure(restoreAndScan(directory).size(), 1);
+  }
+
+  /** The cluster observes the same steps as in {@link #restartAfterRestoreExpiresNoCell}. */
+  @Test
+  @Tag("expected-failure")
+  void correctionDuringDowntimeAfterRestoreReturnsNoExpiredCell(@TempDir Path directory) {
+    relaxRuleAfterDowntime(Duration.ZERO);
+    script.simulation.runFor(Duration.ofSeconds(90));
+    script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
+    stepClocks(Duration.ofSeconds(-55));
+    restoreAndScan(directory);
+
+    restartCluster(Duration.ZERO);
+
+    assertExpectedFailure(script.scanValues("restored"), List.of());
+  }
+
+  /** The step back matches the downtime, so its correction is a pending jump. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupDuringStepBackByDowntimeReturnsNoExpiredCell(
+      boolean restoresBeforeCorrection, @TempDir Path directory) {
+    Duration downtime = Duration.ofDays(1);
+    relaxRuleAfterDowntime(downtime);
+    stepClocks(Duration.ofSeconds(-55));
+    script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
+
+    if (!restoresBeforeCorrection) {
+      stepClocks(downtime);
+    }
+    restoreAndScan(directory);
+    script.await(script.admin.compactTable("restored"));
+    stepClocks(downtime);
+
+    assertThat(script.scanValues("restored")).isEmpty();
   }
 
   @Test
@@ -790,11 +888,15 @@ class ClockCorrectionTest {
   }
 
   private void relaxRuleBeforeClocksFallBehind() {
+    relaxRuleAfterDowntime(Duration.ZERO);
+    stepClocks(Duration.ofHours(-1));
+  }
+
+  private void relaxRuleAfterDowntime(Duration clockOffset) {
     setRetention(SHORT_AGE_LIMIT);
     script.put("row", "expired");
-    restartCluster(Duration.ZERO);
+    restartCluster(clockOffset);
     setRetention(Retention.KEEP_ALL);
-    stepClocks(Duration.ofHours(-1));
   }
 
   @Test
@@ -856,7 +958,8 @@ class ClockCorrectionTest {
 
     stepClocks(Duration.ZERO);
 
-    assertThat(script.scanValues("restored")).containsExactly("value");
+    // The jump has hidden the first error from the source table too.
+    assertRestoredValues(script.scanValues("restored"), /* hasSourceTime= */ false);
   }
 
   @ParameterizedTest
@@ -865,13 +968,13 @@ class ClockCorrectionTest {
       boolean purgesTable, @TempDir Path directory) {
     createBackupWithFutureRuleChange(directory, purgesTable);
     script.simulation.runFor(Duration.ofSeconds(550));
-    assertThat(restoreAndScan(directory)).containsExactly("value");
+    assertRestoredValues(restoreAndScan(directory), /* hasSourceTime= */ !purgesTable);
 
     stepClocks(Duration.ofSeconds(55));
-    assertThat(script.scanValues("restored")).isEmpty();
+    assertThat(script.scanValues("restored")).isEqualTo(purgesTable ? List.of() : List.of("value"));
     restartCluster(Duration.ZERO);
 
-    assertThat(script.scanValues("restored")).containsExactly("value");
+    assertRestoredValues(script.scanValues("restored"), /* hasSourceTime= */ !purgesTable);
   }
 
   @Test
@@ -879,7 +982,7 @@ class ClockCorrectionTest {
     createBackupWithFutureRuleChange(directory, /* purgesTable= */ false);
     script.simulation.runFor(Duration.ofSeconds(550));
     stepClocks(Duration.ofSeconds(55));
-    assertThat(restoreAndScan(directory)).isEmpty();
+    assertThat(restoreAndScan(directory)).containsExactly("value");
 
     restartCluster(Duration.ZERO);
 
@@ -897,7 +1000,7 @@ class ClockCorrectionTest {
 
     restartCluster(Duration.ZERO);
 
-    assertExpectedFailure(script.scanValues("restored"), List.of("value"));
+    assertExpectedFailure(script.scanValues("restored").contains("value"), true);
   }
 
   @Test
@@ -1204,18 +1307,27 @@ class ClockCorrectionTest {
     killActiveMaster();
   }
 
-  /** Returns about 590 s before the backup's wrong time of the rule change. */
+  /**
+   * Returns about 590 s before the backup's wrong time of the rule change. One cell has expired in
+   * the downtime, and the other only by the clock error.
+   */
   private void createBackupWithFutureRuleChange(Path directory, boolean purgesTable) {
-    setRetention(SHORT_AGE_LIMIT);
+    setRetention(Retention.keepFor(Duration.ofSeconds(100)));
+    script.put("expired row", "expired");
+    script.simulation.runFor(Duration.ofSeconds(40));
     script.put("row", "value");
-    script.cluster.getNodes().forEach(Node::losePower);
-    startCluster(Duration.ofMinutes(10));
+    restartCluster(Duration.ofMinutes(10));
     setRetention(Retention.KEEP_ALL);
     script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
     if (purgesTable) {
       script.await(script.admin.dropTable(TABLE, UndoMode.PURGE));
     }
     stepClocks(Duration.ZERO);
+  }
+
+  /** Without the source table's time, a restore keeps every cell that may be live. */
+  private static void assertRestoredValues(List<String> values, boolean hasSourceTime) {
+    assertThat(values).isEqualTo(hasSourceTime ? List.of("value") : List.of("expired", "value"));
   }
 
   private void killActiveMaster() {
@@ -1268,7 +1380,10 @@ class ClockCorrectionTest {
   }
 
   private CompletableFuture<Long> incrementWithLostResponse() {
-    AsyncTable table = script.openTableWithLocationOf("counter");
+    return incrementWithLostResponse(script.openTableWithLocationOf("counter"));
+  }
+
+  private CompletableFuture<Long> incrementWithLostResponse(AsyncTable table) {
     script
         .simulation
         .getNetwork()
