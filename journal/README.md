@@ -204,6 +204,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [The replay of large log entries exhausted the heap](replay-of-large-entries.md)
 - [A server that reached only some file servers kept regions that it could not read](server-keeps-regions-that-it-cannot-read.md)
 - [A flapping file server got healthy region servers drained and fenced](flapping-file-server-evicts-healthy-servers.md)
+- [A restore soon after a clock correction returns expired cells](prompt-restore-returns-expired-cells.md)
 - [After a downtime and a rule change, a time-range delete is rejected or erases hidden cells](provisional-rule-change-rejects-delete.md)
 - [A put after the commit of a relaxed rule is subject to the old one](put-during-relaxation-is-expired.md)
 - [A range compaction keeps a deleted value](range-compaction-keeps-deleted-value.md)
@@ -220,6 +221,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [A client reads and overwrites a table of another cluster](request-reaches-another-cluster.md)
 - [On full disks, one row of another table kept a purged table's log](purge-frees-no-log-space.md)
 - [A requested split at an existing boundary was merged away](requested-split-at-existing-boundary-is-merged.md)
+- [A plain restart expires the cells of a restored table](restart-expires-restored-cells.md)
 - [On nearly full disks, a region server's restart stopped the reads of all its tables](restart-on-full-disks-stops-reads.md)
 - [After a downtime, a restarted region server rejects increments of later counters](restarted-server-rejects-increments.md)
 - [A restore failed in an outage that was shorter than its timeout](restore-fails-within-its-timeout.md)

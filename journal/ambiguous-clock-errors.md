@@ -59,6 +59,7 @@ In each row, every clock, disk and message is the same in both histories up to t
 | The same, with a backup before the correction, and a restore after the change's wrong time | A downtime and a backup | The same. The backup may be all that remains of its cluster. Otherwise [the source table can decide](restore-misdates-rule-change.md#corrections-since-the-backup) |
 | The clocks were behind at a start or for over 24 hours, are corrected, and fall behind again | A jump forward, and its correction | The first needs the later timestamp. In the second, that would move the timestamps of every table with an age limit, and a rejection would stop those tables for 24 hours with correct clocks |
 | After a downtime, a rule is relaxed. The clocks fall behind, and a backup is taken | The clocks were ahead since the first start, and further ahead after the restart. A rule is relaxed, they are corrected, and a backup is taken | The cells must be hidden in the first, and visible in the second. A rejection would leave a cluster with correct clocks without backups for 24 hours. They are kept, unless the source table has seen the clocks return |
+| After a downtime, a rule is relaxed and a backup is taken. The clocks fall behind by at most that downtime, the backup is restored, and a downtime corrects them | The clocks start ahead, a rule is relaxed, and a backup is taken. They are corrected, the backup is restored, and the cluster restarts | The cells must be hidden in the first, and visible in the second. [They are kept](restart-expires-restored-cells.md) |
 | The clocks start ahead, the rule becomes one version, an older version is put below a hidden cell, and that cell is deleted | A downtime, in which that cell expired | The older version must be gone in the first, and visible in the second. The delete is rejected |
 | Clocks that started behind are corrected, or the master's virtual machine resumes from a pause that stopped all its clocks. A rule is relaxed, and the master restarts or a backup is taken | A jump forward, which the downtime has corrected or which is corrected after the backup | The cells must be hidden in the first, and visible in the second. They are kept |
 

@@ -57,3 +57,4 @@ The cost: up to 60 bytes for each provisional change, which remain if the clocks
 
 Tests that failed without the source: `ClockCorrectionTest.restoreDuringJumpKeepsCellIfCorrectedDuringLongerDowntime`, `restoreKeepsCellThatRuleChangeDuringErrorSinceRestartExpired` and `backupWhileClocksAreBehindReturnsNoExpiredCell`.
 Each has an expected failure with a purged table. `ClockHistoryTest` has three sets of histories with restores. The tests of a backup with a future time had used a cell that had truly expired, and now use a live one.
+That change hid [a defect](prompt-restore-returns-expired-cells.md), so they now have both cells.

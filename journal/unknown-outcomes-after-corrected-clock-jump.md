@@ -19,10 +19,11 @@ The symptom remains in a region that did discard an id from the future. That tak
 No operation is lost or repeated in these cases.
 
 Clocks that fall behind have the same effect, because new ids then precede the discarded ones. An independent model tester saw it once, 2 s after a correction, when the client had probably not yet learnt the time.
-`retriesIncrementWithLostResponseWhileClocksAreBehind` shows it, and is expected to fail. Dating ids by the stable time might prevent it, and was not tried.
+`retriesIncrementWithLostResponseWhileClocksAreBehind` shows it, and is expected to fail. So is `retriesIncrementWithLostResponseBeforeClientObservesCorrection`.
+Dating ids by the stable time was rejected by reading. That time stays ahead for 24 hours after some corrections, and `ErasurePolicy` erases the results of ids from the future, so correct clocks could give unknown outcomes.
 
 A rule could prevent most of it, and was not built: a region would store the intervals of its discarded ids, and not only their end, through every split, merge and move.
 Lowering that end after a correction was rejected, because a delayed copy of a request could then be applied twice.
 
 Tests: `ClockCorrectionTest.retriesIncrementWithLostResponseAfterCorrection`, `retriesRangeDeleteWithLostResponseAfterCorrection` and `retriesIncrementWithLostResponseAfterErasureOfResultsDuringError`, which failed before their fixes.
-`retriesIncrementWithLostResponseAfterErrorBeyondStepDelay` shows what remains, and is expected to fail.
+`retriesIncrementWithLostResponseAfterErrorBeyondStepDelay` and `retriesRangeDeleteWithLostResponseAfterManyRangeDeletesDuringError` show what remains, and are expected to fail.
