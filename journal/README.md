@@ -120,6 +120,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [An open client never finds the owner after a cluster returns to a copy of its directories](client-never-finds-owner-after-rollback.md)
 - [A client of an upgraded copy overwrites rows of the original](client-of-upgraded-copy-writes-to-original.md)
 - [A new client of a 0.2.0 copy overwrites rows of the upgraded original](client-of-old-copy-writes-to-upgraded-original.md)
+- [Concurrent restores fail on a healthy cluster](concurrent-restores-time-out.md)
 - [A clock jump of 20 s erases every cell with an age limit](clock-jump-erases-cells.md)
 - [A corrected clock jump merges protected split keys](clock-jump-merges-split-keys.md)
 - [After a clock steps back, a millisecond table merges versions](clock-step-back-merges-versions.md)

@@ -1,5 +1,7 @@
 package io.regionstore.client;
 
+import io.regionstore.protocol.BackupMethods;
+
 /**
  * Allows the retries of one transfer until a single outage has lasted for the operation timeout.
  */
@@ -13,6 +15,7 @@ final class TransferRetryBudget {
   private final ClientContext context;
   private int failureCount;
   private long firstFailureNanos;
+  private long lastFailureNanos;
   private long maxAcknowledgedBytes;
   private int outageCount;
 
@@ -32,8 +35,16 @@ final class TransferRetryBudget {
   }
 
   boolean allowsRetry(Throwable failure) {
+    long previousFailureNanos = lastFailureNanos;
+    lastFailureNanos = context.loop.getMonotonicNanos();
+    if (Failures.getMessage(failure).endsWith(BackupMethods.UPLOAD_LIMIT_MESSAGE)) {
+      // Other uploads advance or expire, so the wait for them is no part of an outage.
+      firstFailureNanos += lastFailureNanos - previousFailureNanos;
+      return !context.isClosed();
+    }
+
     if (failureCount++ == 0) {
-      firstFailureNanos = context.loop.getMonotonicNanos();
+      firstFailureNanos = lastFailureNanos;
       outageCount++;
     }
     return Failures.isRetryable(failure)

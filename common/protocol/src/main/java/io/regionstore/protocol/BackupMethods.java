@@ -14,6 +14,9 @@ public final class BackupMethods {
   /** The most region records in one {@link #ADD_RESTORE_REGIONS}. */
   public static final int MAX_BATCH_REGION_COUNT = 2_000;
 
+  /** Ends the message with which a server at its limit rejects {@link #CREATE_RESTORE_FILE}. */
+  public static final String UPLOAD_LIMIT_MESSAGE = " files of restores are open";
+
   // The active master serves these. Each is safe to repeat.
   public static final RpcMethod<BeginBackupRequest, BeginBackupResponse> BEGIN_BACKUP =
       AdminMethods.defineMethod(

@@ -6,6 +6,7 @@ import io.regionstore.fileservice.FileService;
 import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.fileservice.FileWriter;
 import io.regionstore.protocol.AppendRestoreFileRequest;
+import io.regionstore.protocol.BackupMethods;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.CreateRestoreFileRequest;
 import io.regionstore.protocol.CreateRestoreFileResponse;
@@ -57,7 +58,8 @@ final class RestoreFileWriter {
     checkArgument(
         request.getSizeBytes() > 0, "sizeBytes=" + request.getSizeBytes() + " is not positive");
     if (uploadsByFileId.size() + pendingCreationCount >= MAX_UPLOAD_COUNT) {
-      return Futures.fail(ErrorCode.UNAVAILABLE, MAX_UPLOAD_COUNT + " files of restores are open");
+      return Futures.fail(
+          ErrorCode.UNAVAILABLE, MAX_UPLOAD_COUNT + BackupMethods.UPLOAD_LIMIT_MESSAGE);
     }
     pendingCreationCount++;
     return master

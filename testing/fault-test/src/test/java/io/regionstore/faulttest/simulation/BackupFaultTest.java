@@ -11,6 +11,7 @@ import io.regionstore.client.UndoMode;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.BackupMethods;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
 import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.SimulatedProcess;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +59,23 @@ class BackupFaultTest extends BackupFixture {
     process.kill();
 
     assertOnlyTables(TABLE);
+  }
+
+  @Test
+  void restoresWaitWhileAllServersHaveTheirMaximumOfUploads() {
+    createBackup();
+    List<String> tableNames =
+        IntStream.range(0, 5 * script.cluster.getNodes(Node.Role.REGION_SERVER).size())
+            .mapToObj(index -> RESTORED + index)
+            .toList();
+
+    awaitSlowOperation(
+        Futures.awaitAll(
+            tableNames.stream()
+                .map(name -> script.admin.restoreBackup(directory, name, SLOW.withParallelism(4)))
+                .toList()));
+
+    tableNames.forEach(name -> assertThat(script.scanValues(name)).isEqualTo(expectedValues));
   }
 
   @Test
