@@ -197,6 +197,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [A server of an old release joins an upgraded cluster and loses writes](old-server-joins-upgraded-cluster.md)
 - [One absent ZooKeeper record deleted replicas, logs and files](one-absent-record-deletes-data.md)
 - [Two processes with one name count as one](duplicate-names-hide-a-process.md)
+- [A gateway of 0.1.0 that an upgrade has missed ignores a revocation](old-gateway-ignores-revocation.md)
 - [Coordinators that returned to an older copy lost the later rows](older-coordinators-lose-later-rows.md)
 - [Oversized regions of one row stop all splits by size on their shard](one-row-regions-starve-splits.md)
 - [A split stalls for over 2 s although every role has its quorum](overlapping-faults-prolong-failure-detection.md)

@@ -60,4 +60,18 @@ The region server's live heap had medians of 29 to 32 MiB in the first five sixt
 `fault-test soak --duration 1h --seed 3107` ran commit `40142bbe` on 4 CPUs of a busy machine. Its 26 cycles had 442 faults, 4,286 splits, 1,271 merges and 979,015 acknowledged operations, and no violation.
 
 It **failed** its trend check. The active master's live heap had medians of 28, 34 and 42 MiB, and the other 21 resources had the trend `plateau`.
-The cause was not examined. The metadata's block cache may take 32 MiB, so a cache that is still filling would look the same as a leak.
+
+The first guess was the metadata's block cache. Three class histograms of a master in a second run showed the console's history instead: its `SampledKey` instances rose from 18,000 to 105,000.
+The history keeps up to 64 KiB for each 10 s of the last hour, so it fills for as long as that soak ran.
+
+## Two soaks that missed the time to settle
+
+Both had the same seed, and 4 CPUs that the cluster and its clients saturated. Neither had a lost write or a wrong result.
+
+| commit | result |
+| --- | --- |
+| `cefa5b00` | **Failed** in its first cycle: a round took 69 s to settle, against 30 s. A build and a second cluster shared its CPUs |
+| `7a7b265a` | **Failed** in cycle 18, after 232 faults, 1,925 splits and 576,111 acknowledged operations: one of 169 rounds took 31.6 s. The median was 5.8 s. The machine's other CPUs were overloaded |
+
+A round has settled when one `check` finds no split in transition and every region is then online. In that last round, three successive checks took 6, 11 and 14 s, and none reported a violation.
+Regions kept moving meanwhile. The history does not record which region failed the first two polls, so it cannot show whether one stayed in transition.
