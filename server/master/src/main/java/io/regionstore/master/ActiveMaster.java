@@ -99,6 +99,7 @@ final class ActiveMaster {
     monitor.start(probes);
     reconciler.start();
     balancer.start();
+    new StalledDrainDetector(term, store.getState(), monitor, fileService, logService).start();
     merges.start(clock);
     splitResolver.start();
     new OrphanSweeper(term, stores, references, fileService, logService).start();
@@ -198,11 +199,13 @@ final class ActiveMaster {
             .plus(monitor.computeSharedPauseMargin());
     if (metadataRegion.getLogStallDuration().compareTo(timeout) > 0
         && !monitor.isDiskStallShared()
-        && 2 * monitor.listAssignableServers().size() > monitor.listJoinedServers().size()) {
+        && (2 * monitor.listAssignableServers().size() > monitor.listJoinedServers().size()
+            || monitor.isMasterPartitioned())) {
       return Optional.of("its log is stalled while other logs progress");
     }
     if (recovery.isFenceBlockedByPartition(fileService.getLiveFileServerCount())) {
-      return Optional.of("it cannot fence a log, and reaches fewer file servers than most servers");
+      return Optional.of(
+          "it cannot fence a log, and reaches fewer file servers than other servers");
     }
     // After a restart, the only joined servers are incarnations that no longer exist.
     Duration extension =

@@ -1,5 +1,7 @@
 package io.regionstore.master;
 
+import static java.util.Objects.requireNonNull;
+
 import io.regionstore.master.BalancePlanner.Capacity;
 import io.regionstore.master.BalancePlanner.Move;
 import io.regionstore.master.BalanceSnapshot.Health;
@@ -39,6 +41,7 @@ final class Balancer {
   private final RegionMover mover;
   private final RegionCooldowns regionCooldowns;
   private final SlowServerDetector slowServerDetector;
+  private final DrainFailures drainFailures = new DrainFailures();
   private CompletableFuture<Void> planning = Futures.completedVoid();
   private long fencedServerCount;
 
@@ -215,6 +218,7 @@ final class Balancer {
 
   private void drainServers() {
     List<ServerSession> sources = monitor.listServersToDrain();
+    drainFailures.retainSources(sources);
     List<ServerSession> targets =
         sources.isEmpty()
             ? List.of()
@@ -222,15 +226,25 @@ final class Balancer {
     if (targets.isEmpty()) {
       return;
     }
-    var placement = new Placement(state, targets);
+    var sharedPlacement = new Placement(state, targets);
     for (ServerSession source : sources) {
+      List<ServerSession> sourceTargets = drainFailures.selectTargets(source.getId(), targets);
+      Placement placement =
+          sourceTargets.size() == targets.size()
+              ? sharedPlacement
+              : new Placement(state, sourceTargets);
       // The regions that are moving stay among the first ones until their commits.
       state.getOwnedRegions(source.getId()).stream()
           .limit(MAX_DRAIN_MOVES_PER_SERVER)
           .filter(record -> !mover.isMoving(record.getRegionId()))
           .map(record -> new Move(record.getRegionId(), source.getId(), placement.chooseServerId()))
           .toList()
-          .forEach(move -> mover.startMove(move, Reason.DRAIN));
+          .forEach(this::startDrainMove);
     }
+  }
+
+  private void startDrainMove(Move move) {
+    ServerSession target = requireNonNull(monitor.findSession(move.targetId()));
+    mover.startMove(move, Reason.DRAIN, () -> drainFailures.recordFailure(move.sourceId(), target));
   }
 }

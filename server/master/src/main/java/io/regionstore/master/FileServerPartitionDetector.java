@@ -39,7 +39,23 @@ final class FileServerPartitionDetector {
   private long lastCallNanos;
 
   void watchFileServers(ServerDirectory directory) {
-    fileServers = () -> directory.getServers().stream().filter(it -> !it.isDeclaredLost()).toList();
+    fileServers = () -> listKnownFileServers(directory);
+  }
+
+  static List<RemoteServer> listKnownFileServers(ServerDirectory directory) {
+    return directory.getServers().stream().filter(it -> !it.isDeclaredLost()).toList();
+  }
+
+  /** Returns how many file servers include a quorum of every replica set. */
+  static int computeMinQuorumCount(int fileServerCount) {
+    return fileServerCount - (FileRecords.REPLICA_COUNT - FileRecords.WRITE_QUORUM);
+  }
+
+  /** Until all processes have noticed an outage of file servers, their counts differ. */
+  static Duration computeSettlingTimeout(Duration reportInterval, int fileServerCount) {
+    return PARTITION_TIMEOUT
+        .plus(reportInterval)
+        .plus(ServerDirectory.computeProbeCycleDuration(fileServerCount));
   }
 
   /** Returns those of {@code servers} without a present or recent partition, or else all. */
@@ -64,21 +80,18 @@ final class FileServerPartitionDetector {
       Duration reportInterval,
       long nowNanos) {
     List<RemoteServer> knownFileServers = fileServers.get();
-    int minQuorumCount =
-        knownFileServers.size() - (FileRecords.REPLICA_COUNT - FileRecords.WRITE_QUORUM);
+    int minQuorumCount = computeMinQuorumCount(knownFileServers.size());
     int commonCount = computeCommonCount(servers, healthyServers, knownFileServers);
     int maxPartitionedCount =
         Math.min(commonCount - 1, knownFileServers.size() - FileRecords.REPLICA_COUNT);
-    // A starting server also reports 0. FailureDetector covers a log without any file server.
+    // A starting server also reports 0. StalledLogDetector covers a log without any file server.
     List<ServerSession> partitionedServers =
         servers.stream()
             .filter(it -> it.operationalFileServers.getLastCount() > 0)
             .filter(it -> it.operationalFileServers.getLastCount() <= maxPartitionedCount)
             .toList();
     Duration fenceTimeout = PARTITION_TIMEOUT.plus(reportInterval);
-    // Until all processes have noticed an outage of file servers, their counts differ.
-    Duration drainTimeout =
-        fenceTimeout.plus(ServerDirectory.computeProbeCycleDuration(knownFileServers.size()));
+    Duration drainTimeout = computeSettlingTimeout(reportInterval, knownFileServers.size());
     updatePartitionedTimes(partitionedServers, drainTimeout, nowNanos);
     long ownCount = knownFileServers.stream().filter(RemoteServer::isOperational).count();
     boolean canFence = Math.min(commonCount, ownCount) >= minQuorumCount;

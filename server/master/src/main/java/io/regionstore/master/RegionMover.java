@@ -104,7 +104,19 @@ final class RegionMover {
   }
 
   void startMove(Move move, Reason reason) {
-    term.runInBackground(moveRegion(move, reason), "moving regionId=" + move.regionId());
+    startMove(move, reason, /* failureHandler= */ () -> {});
+  }
+
+  void startMove(Move move, Reason reason, Runnable failureHandler) {
+    term.runInBackground(
+        moveRegion(move, reason)
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null) {
+                    failureHandler.run();
+                  }
+                }),
+        "moving regionId=" + move.regionId());
   }
 
   CompletableFuture<Void> moveRegion(Move move, Reason reason) {

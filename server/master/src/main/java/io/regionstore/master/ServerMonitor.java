@@ -72,6 +72,7 @@ final class ServerMonitor {
   private final InvalidCertificateDetector certificates = new InvalidCertificateDetector();
   private final FileServerPartitionDetector partitions = new FileServerPartitionDetector();
   private final SharedDiskStallDetector diskStalls = new SharedDiskStallDetector();
+  private final StalledLogDetector logStalls = new StalledLogDetector();
   private final Map<Long, ServerSession> sessionsById = new TreeMap<>();
   private long totalMemtableBytes;
   private final List<Consumer<ServerSession>> reportListeners = new ArrayList<>();
@@ -115,6 +116,7 @@ final class ServerMonitor {
   void start(FailoverProbes probes) {
     partitions.watchFileServers(probes.getFileService().getDirectory());
     diskStalls.watchFileServers(probes.getFileService().getDirectory());
+    logStalls.watchFileServers(probes.getFileService().getDirectory(), term.getNowNanos());
     certificates.watchFileServers(probes.getFileService().getDirectory());
     for (ServerRecord server : store.getState().getServers()) {
       addSession(server).isFromEarlierTerm = true;
@@ -195,6 +197,10 @@ final class ServerMonitor {
         .toList();
   }
 
+  List<ServerSession> listPartitionedServersToDrain() {
+    return listJoinedServers().stream().filter(it -> partitions.needsDrain(it.getId())).toList();
+  }
+
   /** Returns the joined servers that are healthy and whose process is not draining, in id order. */
   private List<ServerSession> listHealthyServers() {
     Set<String> drainingAddresses =
@@ -260,6 +266,16 @@ final class ServerMonitor {
 
   boolean isDiskStallShared() {
     return diskStalls.isStallShared(listJoinedServers());
+  }
+
+  boolean isMasterPartitioned() {
+    return logStalls.isMasterPartitioned();
+  }
+
+  /** Returns the stall that the log of a live server had at its last heartbeat, or zero. */
+  Duration getLogStallDuration(long serverId) {
+    ServerSession session = sessionsById.get(serverId);
+    return session == null ? Duration.ZERO : session.logStall;
   }
 
   Duration computeSharedPauseMargin() {
@@ -453,6 +469,14 @@ final class ServerMonitor {
             getReportInterval(),
             nowNanos)
         .forEach(serverId -> declareDead(serverId, "it reaches too few file servers"));
+    logStalls
+        .detectFailures(
+            isDiskStallShared() ? List.of() : listStalledServers(),
+            listHealthyServers(),
+            store.getState(),
+            getReportInterval(),
+            nowNanos)
+        .forEach(id -> declareDead(id, "its log is stalled, and it reaches too few file servers"));
     publisher.publishServers(
         sessionsById.values().stream().filter(this::mayBeServing).map(session -> session.record));
     for (ServerSession session : List.copyOf(sessionsById.values())) {
@@ -465,9 +489,15 @@ final class ServerMonitor {
   }
 
   private boolean isAnyLogStalled() {
-    Duration minStall = detector.getTimeout().dividedBy(2);
-    return store.getStallDuration().compareTo(minStall) > 0
-        || sessionsById.values().stream().anyMatch(it -> it.logStall.compareTo(minStall) > 0);
+    return isStall(store.getStallDuration()) || !listStalledServers().isEmpty();
+  }
+
+  List<ServerSession> listStalledServers() {
+    return sessionsById.values().stream().filter(session -> isStall(session.logStall)).toList();
+  }
+
+  private boolean isStall(Duration logWait) {
+    return logWait.compareTo(detector.getTimeout().dividedBy(2)) > 0;
   }
 
   private boolean canSendTime(ServerSession session) {

@@ -10,6 +10,7 @@ import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -98,16 +99,24 @@ final class ServerRecovery {
         .toList();
   }
 
-  /** Describes, by owner id, the last failure to fence its log or to open regions on it. */
+  /** Describes, by owner id, its log's stall, or the last failure to fence it or open regions. */
   Map<Long, String> describeLastFailures() {
     var failuresByOwnerId = new HashMap<>(reconciler.getOpenFailuresByServerId());
+    monitor
+        .listStalledServers()
+        .forEach(
+            server ->
+                failuresByOwnerId.put(
+                    server.getId(),
+                    "the log of %s has been stalled for %d s"
+                        .formatted(server.record.getName(), server.logStall.toSeconds())));
     failuresByOwnerId.putAll(fenceFailuresByLogId);
     return failuresByOwnerId;
   }
 
   /**
    * Returns whether a fence has timed out while most region servers reach more file servers than
-   * {@code liveFileServerCount}, which is this master's count.
+   * {@code liveFileServerCount}, which is this master's count, or while one has done so for long.
    */
   boolean isFenceBlockedByPartition(int liveFileServerCount) {
     long timeoutNanos =
@@ -119,11 +128,12 @@ final class ServerRecovery {
       return false;
     }
     List<ServerSession> servers = monitor.listJoinedServers();
-    return 2
-            * servers.stream()
-                .filter(server -> server.liveFileServerCount > liveFileServerCount)
-                .count()
-        > servers.size();
+    return monitor.isMasterPartitioned()
+        || 2
+                * servers.stream()
+                    .filter(server -> server.liveFileServerCount > liveFileServerCount)
+                    .count()
+            > servers.size();
   }
 
   /** Steps 1 to 5, unless they are in progress. */
@@ -267,7 +277,10 @@ final class ServerRecovery {
   private Duration getUnservedDuration(RegionRecord record) {
     Long startNanos = startNanosByServerId.get(record.getOwnerId());
     return startNanos == null
-        ? reconciler.getUnservedDuration(record)
+        ? Collections.max(
+            List.of(
+                reconciler.getUnservedDuration(record),
+                monitor.getLogStallDuration(record.getOwnerId())))
         : Duration.ofNanos(term.getNowNanos() - startNanos);
   }
 }

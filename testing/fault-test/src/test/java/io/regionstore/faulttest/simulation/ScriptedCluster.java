@@ -161,6 +161,10 @@ final class ScriptedCluster {
     await(admin.moveRegion(findRegion(key).id(), target.getName()));
   }
 
+  void partitionNode(Node node, List<Node> peers) {
+    peers.forEach(peer -> simulation.getNetwork().partition(node.getAddress(), peer.getAddress()));
+  }
+
   /** Kills the server of {@code key}, and starts a new process in its place. */
   void crashOwner(String key) {
     Node owner = findOwner(key);

@@ -82,6 +82,19 @@ final class SimulatedCluster {
     return minority;
   }
 
+  /** Starts or kills region servers, so that {@code serverCount} remain. */
+  void resizeRegionServers(int serverCount) {
+    List<Node> servers = getNodes(Role.REGION_SERVER);
+    for (Node server : servers.stream().skip(serverCount).toList()) {
+      server.getProcess().kill();
+      nodes.remove(server);
+    }
+    for (int index = servers.size() + 1; index <= serverCount; index++) {
+      nodes.add(new Node(simulation, Role.REGION_SERVER, index, settings));
+      nodes.getLast().start();
+    }
+  }
+
   Optional<Node> findNode(String name) {
     return nodes.stream().filter(node -> node.getName().equals(name)).findAny();
   }
