@@ -57,7 +57,7 @@ record LatencySample(
 
   private static final double HIGH_CPU_FACTOR = 2;
 
-  /** Above this, a new owner would be faster, whatever the load is. */
+  /** This far above the median, a new owner would be faster, whatever the load is. */
   private static final double MAX_EXTERNAL_PAUSE_SHARE = 0.25;
 
   /** Returns the lower median of each component, over the samples that have it. */
@@ -91,17 +91,17 @@ record LatencySample(
 
   /** Returns whether the event loop uses more CPU time than a paused or starved one would. */
   boolean hasHighCpuShare(LatencySample median) {
-    return !isPausedExternally()
+    return !isPausedExternally(median)
         && (cpuShare > HIGH_CPU_SHARE || exceedsMedianCpuShare(median, HIGH_CPU_FACTOR));
   }
 
   /** Returns whether the median shard has too little load for its latencies to be comparable. */
   boolean isLoadOutlier(LatencySample median) {
-    return !isPausedExternally() && exceedsMedianCpuShare(median, OUTLIER_FACTOR);
+    return !isPausedExternally(median) && exceedsMedianCpuShare(median, OUTLIER_FACTOR);
   }
 
-  private boolean isPausedExternally() {
-    return externalPauseShare > MAX_EXTERNAL_PAUSE_SHARE;
+  private boolean isPausedExternally(LatencySample median) {
+    return externalPauseShare > median.externalPauseShare + MAX_EXTERNAL_PAUSE_SHARE;
   }
 
   private boolean exceedsMedianCpuShare(LatencySample median, double factor) {

@@ -142,6 +142,19 @@ class ServerWeightTest {
     assertThat(weight.getValue()).isEqualTo(expectedWeight);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.38, 0.38, 1", "0.38, 0.2, 1", "0.7, 0.2, 0"})
+  void fallsForLoadedShardOnlyIfItsExternalPausesExceedMedian(
+      double externalPauseShare, double medianPauseShare, double expectedWeight) {
+    var loadedSample = new LatencySample(66, 280, 280, 0.2, 0.95, 1_000, 0.3, externalPauseShare);
+    var idleMedian = new LatencySample(11, 1, 1, 0.01, 0.01, 1_000, 0.01, medianPauseShare);
+    for (int second = 0; second < 30; second++) {
+      weight.update(loadedSample, idleMedian, false, false, 1);
+    }
+
+    assertThat(weight.getValue()).isEqualTo(expectedWeight);
+  }
+
   private static LatencySample createHeartbeatSample(double delayMillis) {
     return new LatencySample(delayMillis, 8, 8, 0.2, 0.8, 1_000, 0, 0);
   }

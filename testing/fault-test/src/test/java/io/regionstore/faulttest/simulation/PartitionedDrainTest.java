@@ -66,7 +66,7 @@ class PartitionedDrainTest {
     startCluster(/* serverCount= */ 2);
     Node target = servers.getLast();
     if (isMasterPartitioned) {
-      partitionGradually(script.cluster.getActiveMaster(), fileServers.subList(0, 2));
+      script.cluster.getNodes(Node.Role.MASTER).forEach(it -> partitionGradually(it, fileServers.subList(0, 2)));
     } else {
       killTwoFileServers();
     }
@@ -75,7 +75,10 @@ class PartitionedDrainTest {
     partitionSource();
     script.simulation.runFor(Duration.ofSeconds(15));
 
-    script.crashOwner("a");
+    target.getProcess().kill();
+    script.simulation.runFor(Duration.ofSeconds(5));
+    assertThat(script.findOwner("a")).isEqualTo(source);
+    target.start();
     script.simulation.runFor(Duration.ofSeconds(30));
 
     assertThat(script.findOwner("a")).isEqualTo(target);

@@ -69,15 +69,16 @@ class SharedPartitionTest {
 
   @Test
   void replacesMasterThatCannotFenceLogAndSharesPartition() {
-    startCluster(/* serverCount= */ 4, /* fileServerCount= */ 4);
+    startCluster(/* serverCount= */ 4, /* fileServerCount= */ 3);
     Node master = script.cluster.getActiveMaster();
-    // Every replica set of these logs includes the first two file servers.
-    fileServers.getLast().getProcess().kill();
+    script.cluster.addNode(Node.Role.FILE_SERVER);
     script.simulation.runFor(Duration.ofSeconds(10));
-    fileServers.getLast().start();
-    script.simulation.runFor(Duration.ofSeconds(70));
-    script.partitionNode(master, fileServers.subList(0, 2));
-    partitionNodes(servers.subList(0, 2), fileServers.subList(0, 2));
+    // One replica at a time, the logs of these processes move to the last two file servers.
+    for (Node fileServer : fileServers.subList(0, 2)) {
+      partitionNodes(List.of(master, servers.get(0), servers.get(1)), List.of(fileServer));
+      script.simulation.runFor(Duration.ofSeconds(5));
+    }
+    assertThat(script.cluster.getActiveMaster()).isEqualTo(master);
 
     servers.getLast().getProcess().kill();
     script.simulation.runFor(Duration.ofSeconds(30));

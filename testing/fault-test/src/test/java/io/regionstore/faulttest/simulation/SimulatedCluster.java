@@ -89,10 +89,14 @@ final class SimulatedCluster {
       server.getProcess().kill();
       nodes.remove(server);
     }
-    for (int index = servers.size() + 1; index <= serverCount; index++) {
-      nodes.add(new Node(simulation, Role.REGION_SERVER, index, settings));
-      nodes.getLast().start();
+    for (int count = servers.size(); count < serverCount; count++) {
+      addNode(Role.REGION_SERVER);
     }
+  }
+
+  void addNode(Role role) {
+    nodes.add(new Node(simulation, role, getNodes(role).size() + 1, settings));
+    nodes.getLast().start();
   }
 
   Optional<Node> findNode(String name) {
