@@ -207,6 +207,9 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [A server that reached only some file servers kept regions that it could not read](server-keeps-regions-that-it-cannot-read.md)
 - [A flapping file server got healthy region servers drained and fenced](flapping-file-server-evicts-healthy-servers.md)
 - [A restore soon after a clock correction returns expired cells](prompt-restore-returns-expired-cells.md)
+- [Two of three region servers that reached no file server kept their regions](partitioned-majority-keeps-its-regions.md)
+- [The drain of a partitioned server never ended](drain-of-partitioned-server-never-ends.md)
+- [Pauses of all processes got the loaded server fenced](shared-pauses-fence-loaded-server.md)
 - [After a downtime and a rule change, a time-range delete is rejected or erases hidden cells](provisional-rule-change-rejects-delete.md)
 - [A put after the commit of a relaxed rule is subject to the old one](put-during-relaxation-is-expired.md)
 - [A range compaction keeps a deleted value](range-compaction-keeps-deleted-value.md)

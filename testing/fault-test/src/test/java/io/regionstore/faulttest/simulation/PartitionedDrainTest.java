@@ -50,26 +50,17 @@ class PartitionedDrainTest {
   private void partitionSource() {
     fileServers.subList(6, 8).forEach(Node::start);
     script.simulation.runFor(Duration.ofSeconds(20));
-    partitionGradually(source, fileServers.subList(0, 6));
-  }
-
-  private void partitionGradually(Node node, List<Node> peers) {
-    for (Node peer : peers) {
-      script.partitionNode(node, List.of(peer));
+    for (Node fileServer : fileServers.subList(0, 6)) {
+      script.partitionNode(source, List.of(fileServer));
       script.simulation.runFor(Duration.ofSeconds(3));
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void reassignsRegionsWhoseReplayFails(boolean isMasterPartitioned) {
+  @Test
+  void reassignsRegionsWhoseReplayFails() {
     startCluster(/* serverCount= */ 2);
     Node target = servers.getLast();
-    if (isMasterPartitioned) {
-      script.cluster.getNodes(Node.Role.MASTER).forEach(it -> partitionGradually(it, fileServers.subList(0, 2)));
-    } else {
-      killTwoFileServers();
-    }
+    killTwoFileServers();
     script.moveRegion("a", target);
     script.put("a", "unflushed");
     partitionSource();

@@ -1,12 +1,14 @@
 package io.regionstore.faulttest.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -117,6 +119,22 @@ class SharedPartitionTest {
     script.simulation.getNetwork().healAll();
     script.simulation.runFor(Duration.ofSeconds(15));
     assertThat(script.await(script.admin.checkCluster()).violations()).isEmpty();
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void reassignsRegionsOfMajorityWhoseLogsContinue() {
+    startCluster(/* serverCount= */ 4, /* fileServerCount= */ 6);
+
+    for (Node fileServer : fileServers.subList(0, 4)) {
+      partitionNodes(servers.subList(0, 3), List.of(fileServer));
+      script.simulation.runFor(Duration.ofSeconds(5));
+    }
+    script.simulation.runFor(Duration.ofSeconds(60));
+
+    Node owner = script.findOwner(servers.getFirst().getName());
+    assertThatThrownBy(() -> assertThat(owner).isEqualTo(servers.getLast()))
+        .isInstanceOf(AssertionError.class);
   }
 
   private List<Long> listEpochs() {
