@@ -181,6 +181,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [A legal large row cannot be read again, or updated](large-row-cannot-be-read-again.md)
 - [Large rows exhaust the heap of a region server with several shards](large-rows-on-many-shards.md)
 - [On full disks, one waiting write stops all reads of large rows](waiting-write-stops-reads-of-large-rows.md)
+- [The last admitted large write takes the space for its own spill](large-write-takes-the-space-for-its-spill.md)
 - [An Error from a failure listener hangs a bulk writer's close](listener-error-hangs-bulk-writer.md)
 - [With long keys, a compaction exhausts the heap of every region server](long-keys-exhaust-heap-in-compaction.md)
 - [A long error message turned NOT_FOUND or INVALID_ARGUMENT into INTERNAL](long-status-message-becomes-internal.md)

@@ -112,7 +112,7 @@ public final class RegionHost {
     var router = new RequestRouter(host, process.address(), heldRejections);
     var spillSpace = new SpillSpace(fileService, cluster);
     var admission = new WriteAdmission(host, spillSpace);
-    var applier = new RowApplier(host);
+    var applier = new RowApplier(host, admission);
     scheduler =
         new RequestScheduler(
             process.environment().getEventLoop(),

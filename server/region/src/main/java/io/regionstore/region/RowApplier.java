@@ -24,13 +24,15 @@ final class RowApplier {
   private static final Duration BUFFER_IDLE_TIMEOUT = Duration.ofSeconds(2);
 
   private final HostContext host;
+  private final WriteAdmission admission;
   private MutationResolver resolver;
   private RowEntryCursor resolvedEntry = new RowEntryCursor();
   private ByteWriter logEntry = new ByteWriter(0);
   private long lastLargeEntryNanos;
   private long batchTableId;
 
-  RowApplier(HostContext host) {
+  RowApplier(HostContext host, WriteAdmission admission) {
+    this.admission = admission;
     this.host = host;
     this.resolver = new MutationResolver(host);
   }
@@ -79,7 +81,8 @@ final class RowApplier {
       throw new StoreException(ErrorCode.UNAVAILABLE, OverloadCause.MEMTABLE_MEMORY.getMessage());
     }
     if (entryBytes > LargeRowMemory.MAX_SMALL_ROW_BYTES
-        && host.processBudgets().largeRows.hasSuspendedRequest()) {
+        && (host.processBudgets().largeRows.hasSuspendedRequest()
+            || !admission.hasSpaceForEntry(entryBytes))) {
       throw new StoreException(ErrorCode.UNAVAILABLE, OverloadCause.DISK_FULL.getMessage());
     }
 

@@ -25,6 +25,13 @@ record SpillSpace(FileService fileService, ClusterView cluster) {
     return usage.getOwnBytes() + Math.min(unusedBytes, unusedBytes / getServerCount());
   }
 
+  /** Returns the space that neither the other hosts' memtables nor {@code ownBytes} need. */
+  long getUnusedBytes(long ownBytes) {
+    MemtableUsage usage = cluster.getMemtableUsage();
+    return fileService.getSpillCapacityBytes()
+        - (Math.max(0, usage.getTotalBytes() - usage.getOwnBytes()) + ownBytes);
+  }
+
   /** Returns whether files of {@code byteCount} fit as spills, but not as other store files. */
   boolean acceptsOnlyAsSpill(long byteCount) {
     return fileService.lacksStoreFileSpace() && byteCount <= fileService.getSpillCapacityBytes();

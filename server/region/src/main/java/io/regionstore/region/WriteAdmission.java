@@ -87,7 +87,17 @@ final class WriteAdmission {
   /** Returns whether a write is admitted even after the log has taken its dictionary. */
   boolean canStageWrite(int length) {
     return checkHostForYieldingWrite() == null
-        && host.log().getRetainedBytes() + 2L * length < YIELDING_LIMIT_SHARE * maxLogBytes;
+        && host.log().getRetainedBytes() + 2L * length < YIELDING_LIMIT_SHARE * maxLogBytes
+        && hasSpaceForEntry(2L * length);
+  }
+
+  /**
+   * Returns whether the disks can hold {@code entryBytes} in the log and again in a spill. The
+   * host's equal share is no limit here, since in a large cluster one row can exceed it.
+   */
+  boolean hasSpaceForEntry(long entryBytes) {
+    return 2 * entryBytes + host.log().getPendingBytes()
+        <= spillSpace.getUnusedBytes(host.engine().getUnflushedBytes());
   }
 
   private @Nullable Rejection checkLimits(double share) {

@@ -20,6 +20,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -157,6 +158,30 @@ class FullFileServersTest {
     script.await(write);
     waitingReads.forEach(script::await);
     script.put("later", flushedValue);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rejectsLargeWriteWhoseLogEntryWouldLeaveNoSpaceForItsSpill(boolean isAppend) {
+    byte[] value = createValue(100).getBytes(UTF_8);
+    byte[] qualifier = {1};
+    int entryBytes = isAppend ? 2 * value.length : value.length;
+    Supplier<CompletableFuture<?>> write =
+        () ->
+            isAppend
+                ? script.table.update(
+                    RowUpdate.create("large").withAppend(FAMILY, qualifier, value))
+                : script.table.mutate(
+                    RowMutation.create("large").setCell(FAMILY, qualifier, value));
+    setFreeBytes(entryBytes);
+    script.simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(script.simulation.awaitFailure(write.get(), Duration.ofMinutes(1)))
+        .hasMessageContaining("disks are full");
+
+    script.put("small", "value");
+    setFreeBytes(4L * entryBytes);
+    script.await(write.get());
   }
 
   @Test
