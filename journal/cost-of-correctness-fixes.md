@@ -32,9 +32,23 @@ The same command compared 0.2.0 with `67f9ccb7`. The host was busy during the fi
 
 No run had a violation or a failed operation.
 
+## After the fixes for large rows and clocks
+
+The same command compared 0.2.0 with `d9108b09`, which adds a pass over each entry's mutations, and catalog writes per log segment.
+
+| measure, in three runs | 0.2.0 | with the fixes |
+| --- | --- | --- |
+| Write p99, ms | 13.9, 11.7, 9.6 | 11.1, 10.2, 10.1 |
+| Read p99, ms | 8.4, 7.4, 6.3 | 7.2, 6.7, 6.5 |
+| Longest split stall, ms | 16.4, 13.2, 14.6 | 37.1, 9.6, 10.0 |
+| Server CPU, µs a row | 46.8, 47.4, 42.9 | 49.8, 47.6, 45.9 |
+| Resident MiB, all servers | 6,503, 6,582, 6,573 | 6,684, 6,701, 6,781 |
+
+No run had a violation or a failed operation. Each run with the fixes took 0.4 to 7% more CPU time than the run before it, which is within the spread of either version.
+
 ## At 400,000 rows a second
 
-The same two commits ran alternately on another such machine.
+0.2.0 and `67f9ccb7` ran alternately on another such machine.
 
 ```sh
 make bench RATE=400000 DURATION=3m SERVER_CPUS=0-7 CLIENT_CPUS=8-23 BENCH_ARGS='--warmup 60s'
