@@ -3,11 +3,14 @@ package io.regionstore.fileservice.server;
 import static io.regionstore.fileservice.server.DiskHistory.getDataDirectoryId;
 
 import io.regionstore.fileservice.FileServiceSettings;
+import io.regionstore.fileservice.disk.ReplicaName;
 import io.regionstore.fileservice.journal.JournalFile;
 import io.regionstore.fileservice.journal.JournalRecovery;
 import io.regionstore.fileservice.wire.DiskIdentity;
 import io.regionstore.fileservice.wire.JournalCheckpoint;
 import io.regionstore.runtime.StoreException;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * Refuses a start whose journal is elsewhere or partly moved, before the start has changed
@@ -58,6 +61,16 @@ record JournalStartCheck(
         && journalIdentity.getDiskId() != 0
         && (getDataDirectoryId(dataIdentity) != getDataDirectoryId(journalIdentity)
             || dataIdentity.getDiskEpoch() < journalIdentity.getDiskEpoch() - MAX_DATA_EPOCH_LAG);
+  }
+
+  /** Returns the ids of the files that have bytes in the journal or the data directory. */
+  Set<Long> collectFileIds() {
+    Set<Long> fileIds = new HashSet<>(recovered.index().listFileIds());
+    listing.dataNames().stream()
+        .flatMap(name -> ReplicaName.parse(name).stream())
+        .filter(name -> !name.isTemporary())
+        .forEach(name -> fileIds.add(name.fileId()));
+    return fileIds;
   }
 
   private boolean lacksFiles() {

@@ -18,6 +18,7 @@ import io.regionstore.runtime.StoreException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -31,7 +32,7 @@ final class PartialLossCheck {
 
   /** Why the disk does not count as current. */
   enum Cause {
-    /** Only open segments count. {@link JournalRedundancyCheck} covers the sealed ones. */
+    /** A sealed segment counts only if the missing part may have its last replica. */
     MISSING_PART,
     /** They may be mount points, on which two servers would acknowledge appends. */
     EMPTY_DIRECTORIES,
@@ -45,16 +46,19 @@ final class PartialLossCheck {
   private final Catalog catalog;
   private final List<IncarnationRange> lostIncarnations;
   private final Cause cause;
+  private final LongPredicate isReplicaMissing;
 
   PartialLossCheck(
       ProcessContext context,
       Catalog catalog,
       List<IncarnationRange> lostIncarnations,
-      Cause cause) {
+      Cause cause,
+      LongPredicate isReplicaMissing) {
     this.context = context;
     this.catalog = catalog;
     this.lostIncarnations = lostIncarnations;
     this.cause = cause;
+    this.isReplicaMissing = isReplicaMissing;
   }
 
   /**
@@ -130,16 +134,31 @@ final class PartialLossCheck {
   }
 
   private CompletableFuture<Void> checkSegment(long fileId, FileRecord file) {
+    List<ReplicaLocation> otherReplicas =
+        file.getReplicasList().stream().filter(replica -> !isOwnReplica(replica)).toList();
+    if (cause == Cause.MISSING_PART && file.hasSealedLength()) {
+      return isReplicaMissing.test(fileId)
+          ? checkAnyReplica(fileId, file, otherReplicas)
+          : Futures.completedVoid();
+    }
     return Futures.awaitAll(
-        file.getReplicasList().stream()
-            .filter(replica -> !isOwnReplica(replica))
-            .map(replica -> checkReplica(fileId, file, replica))
-            .toList());
+        otherReplicas.stream().map(replica -> checkReplica(fileId, file, replica)).toList());
+  }
+
+  private CompletableFuture<Void> checkAnyReplica(
+      long fileId, FileRecord file, List<ReplicaLocation> replicas) {
+    return Futures.collectAll(
+            replicas.stream().map(replica -> isReplicaRetained(fileId, file, replica)).toList())
+        .thenAccept(
+            results ->
+                StoreException.checkArgument(
+                    results.contains(true),
+                    describeMissingPart("may have had the only replica of fileId=" + fileId)));
   }
 
   private boolean isAffectedSegment(FileRecord file) {
     return file.getIsLogSegment()
-        && (!file.hasSealedLength() || (cause != Cause.MISSING_PART && file.getSealedLength() > 0))
+        && (!file.hasSealedLength() || file.getSealedLength() > 0)
         && file.getReplicasList().stream()
             .anyMatch(it -> isOwnReplica(it) && FileRecords.isCreatedIn(it, lostIncarnations));
   }
@@ -150,6 +169,15 @@ final class PartialLossCheck {
 
   private CompletableFuture<Void> checkReplica(
       long fileId, FileRecord file, ReplicaLocation replica) {
+    return isReplicaRetained(fileId, file, replica)
+        .thenAccept(
+            hasReplica ->
+                StoreException.checkArgument(
+                    hasReplica, describeRefusal(replica.getServerName(), file)));
+  }
+
+  private CompletableFuture<Boolean> isReplicaRetained(
+      long fileId, FileRecord file, ReplicaLocation replica) {
     return catalog
         .readServer(replica.getServerName())
         .thenCompose(
@@ -158,11 +186,7 @@ final class PartialLossCheck {
                     .map(Versioned::value)
                     .filter(server -> !server.getIsDeclaredLost())
                     .map(server -> hasReplica(server, fileId, file, replica))
-                    .orElseGet(() -> completedFuture(false)))
-        .thenAccept(
-            hasReplica ->
-                StoreException.checkArgument(
-                    hasReplica, describeRefusal(replica.getServerName(), file)));
+                    .orElseGet(() -> completedFuture(false)));
   }
 
   /** Repair updates the location of a refilled replica only once all three servers respond. */
@@ -183,23 +207,29 @@ final class PartialLossCheck {
     String otherLoss =
         "the disk of %s, which shares %s log segment with it, counts as lost too"
             .formatted(otherServerName, file.hasSealedLength() ? "a" : "an open");
-    String declaration =
-        "run 'regionstore node declare-lost %s' before the start".formatted(context.name());
     if (cause == Cause.RETURNED_DISK) {
       return ("the directories of %s are those of an earlier disk. The disk on which it last ran would count as lost, and %s:"
               + " start it on the directories that it last ran on, which may be under a mount or on another machine."
               + " Then change one server's disk at a time, each after 'regionstore check' reports under_replicated_files=0."
               + " If the last disk is lost, %s")
-          .formatted(context.name(), otherLoss, declaration);
+          .formatted(context.name(), otherLoss, describeDeclaration());
     }
+    return describeMissingPart(otherLoss);
+  }
+
+  private String describeDeclaration() {
+    return "run 'regionstore node declare-lost %s' before the start".formatted(context.name());
+  }
+
+  private String describeMissingPart(String consequence) {
     return ("the data directory or the journal of %s is %s, and %s:"
             + " mount or restore the directories. If they are lost, %s")
         .formatted(
             context.name(),
             cause == Cause.READ_ERRORS ? "unreadable" : "empty, old or damaged",
-            otherLoss,
+            consequence,
             cause == Cause.EMPTY_DIRECTORIES
-                ? declaration
+                ? describeDeclaration()
                 : "delete the files '%s' and '%s' to start with an old disk"
                     .formatted(IdentityFile.DATA_NAME, IdentityFile.JOURNAL_NAME));
   }

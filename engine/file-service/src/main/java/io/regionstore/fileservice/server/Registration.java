@@ -27,7 +27,9 @@ import io.regionstore.runtime.StoreException;
 import io.regionstore.runtime.TaskLimiter;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -245,6 +247,8 @@ final class Registration {
     Optional<DiskRecord> supersededDisk =
         history
             .findLastDiskIfEarlierHasReturned(this::isEitherIdentityCurrent)
+            // If only the journal has returned, the data directory is part of the last disk too.
+            .or(() -> history.findLastDiskIfEarlierHasReturned(this::areIdentitiesCurrent))
             .filter(_ -> !history.server().getIsDeclaredLost());
     PartialLossCheck.Cause cause;
     if (hasReadErrors) {
@@ -268,10 +272,22 @@ final class Registration {
     CompletableFuture<Optional<Versioned<ServerRecord>>> checked =
         lostIncarnations.isEmpty()
             ? completedFuture(stored)
-            : new PartialLossCheck(context, catalog, lostIncarnations, cause)
+            : new PartialLossCheck(
+                    context,
+                    catalog,
+                    lostIncarnations,
+                    cause,
+                    createMissingReplicaPredicate(history, journal))
                 .checkLossIsTolerable(stored.orElseThrow())
                 .thenCompose(_ -> catalog.readServer(context.name()));
     return checked.thenCompose(server -> checkJournalIsUsable(journal).thenApply(_ -> server));
+  }
+
+  /** Matches the files of which the start finds no bytes, unless the server is declared lost. */
+  private static LongPredicate createMissingReplicaPredicate(
+      DiskHistory history, JournalStartCheck journal) {
+    Set<Long> presentFileIds = journal.collectFileIds();
+    return fileId -> !history.server().getIsDeclaredLost() && !presentFileIds.contains(fileId);
   }
 
   /** A directory whose identity an operator has deleted still has its other files. */
