@@ -114,6 +114,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [Without a write quorum, `check` hung and the master ran out of heap](check-hangs-without-write-quorum.md)
 - [`check` is ok while an upgraded cluster waits for absent hosts](check-is-ok-while-cluster-waits-for-clocks.md)
 - [`check` passed while a log segment had no copy, or a referenced file was not sealed](check-misses-lost-segments-and-unsealed-files.md)
+- [After two file servers were declared lost, `check` named neither](check-names-no-declared-file-server.md)
 - [`check` named every file server as a source of an unavailable file](check-names-servers-without-the-file.md)
 - [`check` misses a lost quorum if the coordinators still run](check-omits-lost-quorum-of-running-coordinators.md)
 - [`check` reports 0 under-replicated files without counting](check-reports-zero-without-counting.md)
@@ -155,6 +156,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [One coordinator on another cluster's directory stops the healthy ones for good](foreign-directory-stops-healthy-coordinators.md)
 - [A loaded server was evicted and fenced as stalled](loaded-server-is-fenced-as-stalled.md)
 - [The results of appends stayed on disk in an idle region](append-results-stay-on-disk.md)
+- [Three file servers returned to earlier journal disks together, and left a table unreadable](earlier-journals-return-unchecked.md)
 - [File servers returned from their mount points to old disks unchecked](file-servers-return-to-old-disks-unchecked.md)
 - [File servers mixed their disks with the mount points beneath them](file-servers-write-to-the-wrong-mount.md)
 - [One completely full file server kept every master from becoming active](full-file-server-cannot-be-fenced.md)
@@ -245,6 +247,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [A scanner skips a page after its caller's timeout](scanner-skips-page-after-timeout.md)
 - [A schema change returns before a dead server is fenced, and later writes are lost](schema-change-returns-before-dead-server-is-fenced.md)
 - [The scrubber verified the page cache instead of the disk](scrubber-reads-the-page-cache.md)
+- [A partial partition kept a range offline, because a seal insisted on an unacknowledged tail](seal-insists-on-unacknowledged-tail.md)
 - [A second `declare-lost` gave up the only copy of the coordinators' records](second-declaration-discards-the-only-copy.md)
 - [A server whose certificate has expired stays ready, and fails the calls that choose it as a seed](server-with-expired-certificate-stays-ready.md)
 - [A server that reaches no coordinator keeps regions whose writes it rejects](server-without-coordinators-keeps-regions.md)

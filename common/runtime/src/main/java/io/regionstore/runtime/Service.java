@@ -23,7 +23,7 @@ public interface Service {
     return List.of();
   }
 
-  /** Returns the responsive file servers whose earlier disks a recovery in this role needs. */
+  /** Returns the file servers whose replaced or lost disks a recovery in this role needs. */
   default Collection<String> getAwaitedDiskServerNames() {
     return List.of();
   }

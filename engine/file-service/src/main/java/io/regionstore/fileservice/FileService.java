@@ -91,7 +91,7 @@ public interface FileService {
   /** Returns the absent file servers that a seal in this process waits for, sorted by name. */
   Set<String> getAwaitedServerNames();
 
-  /** Returns the responsive file servers whose earlier disks this process waits for, sorted. */
+  /** Returns the file servers whose replaced or lost disks this process waits for, sorted. */
   Set<String> getAwaitedDiskServerNames();
 
   /** Selects how a file's replicas are written. */

@@ -174,7 +174,7 @@ final class MasterElection {
         : names;
   }
 
-  /** Returns the responsive file servers whose earlier disks the present term waits for. */
+  /** Returns the file servers whose replaced or lost disks the present term waits for. */
   Set<String> getAwaitedDiskServerNames() {
     return findFileService().map(FileService::getAwaitedDiskServerNames).orElse(Set.of());
   }

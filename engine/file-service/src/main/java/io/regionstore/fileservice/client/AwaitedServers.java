@@ -13,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The absent file servers, or earlier disks of responsive ones, that the seals of one process, or
- * the reads and first log of a master, wait for. Owned by the event loop.
+ * The absent file servers, or disks that count as lost, that the seals of one process, or the reads
+ * and first log of a master, wait for. Owned by the event loop.
  */
 final class AwaitedServers {
   private static final Logger LOGGER = LoggerFactory.getLogger(AwaitedServers.class);
@@ -49,7 +49,7 @@ final class AwaitedServers {
     recordWait(fileId, serverNames, /* isForEarlierDisks= */ false);
   }
 
-  /** Records that {@code serverNames} respond, but not on the disks that hold {@code fileId}. */
+  /** Records that the disks of {@code serverNames} that hold {@code fileId} count as lost. */
   void recordWaitForEarlierDisks(long fileId, Set<String> serverNames) {
     recordWait(fileId, serverNames, /* isForEarlierDisks= */ true);
   }

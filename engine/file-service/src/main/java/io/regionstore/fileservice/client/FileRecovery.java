@@ -30,12 +30,12 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Seals one open file without its writer: fences the replicas, takes the longest valid prefix,
- * copies it until two servers hold it, and records its length by compare-and-set.
+ * copies it until two servers hold it, and records its length by compare-and-set. If the copy
+ * fails, it omits a tail that the other replicas prove to be unacknowledged.
  *
  * <p>Concurrent recoveries may choose different lengths. Each covers all acknowledged appends, and
  * the catalog accepts the first.
@@ -103,13 +103,15 @@ final class FileRecovery {
     }
 
     CompletableFuture<FileRecord> run() {
-      file.value().getReplicasList().forEach(this::fenceReplica);
+      CompletableFuture<Void> fences =
+          Futures.awaitAll(
+              file.value().getReplicasList().stream().map(this::fenceReplica).toList());
       return decidedLength
           .thenCompose(
               length -> {
                 environment.reachFailpoint(Failpoint.SEAL_REPLICAS_FENCED);
-                checkMinLength(length);
-                return checkCatalogIsCurrent().thenCompose(_ -> copyPrefix(length));
+                return checkSealIsAllowed(length)
+                    .thenCompose(_ -> copyPrefixOrOmitTail(length, fences));
               })
           .thenCompose(
               sealedFile -> {
@@ -124,9 +126,11 @@ final class FileRecovery {
               });
     }
 
-    private void fenceReplica(ReplicaLocation location) {
+    /** Completes normally once the fence's response or failure is recorded. */
+    private CompletableFuture<Void> fenceReplica(ReplicaLocation location) {
       String name = location.getServerName();
       FileRequest request = FileRequest.newBuilder().setFileId(fileId).build();
+      var completion = new CompletableFuture<Void>();
       Futures.handleOutcome(
           directory.getServer(name).call(FileMethods.FENCE, request, FENCE_TIMEOUT),
           (response, failure) -> {
@@ -139,7 +143,14 @@ final class FileRecovery {
                       : name + ": another file server has its address");
             }
             decideLength();
+            completion.complete(null);
           });
+      return completion;
+    }
+
+    private CompletableFuture<Void> checkSealIsAllowed(long length) {
+      checkMinLength(length);
+      return checkCatalogIsCurrent();
     }
 
     /** The failure is transient if the file was deleted after the read of its record. */
@@ -221,15 +232,33 @@ final class FileRecovery {
 
     private void recordWait(Set<String> absentNames) {
       if (absentNames.isEmpty()) {
-        awaitedServers.recordWaitForEarlierDisks(
-            fileId,
-            responses.stream()
-                .filter(response -> !response.isCurrent())
-                .map(response -> response.location().getServerName())
-                .collect(Collectors.toCollection(TreeSet::new)));
+        Set<String> diskServerNames = new TreeSet<>(lostServerNames);
+        responses.stream()
+            .filter(response -> !response.isCurrent())
+            .forEach(response -> diskServerNames.add(response.location().getServerName()));
+        awaitedServers.recordWaitForEarlierDisks(fileId, diskServerNames);
       } else {
         awaitedServers.recordWait(fileId, absentNames);
       }
+    }
+
+    /**
+     * The longest replica may respond to this process, but not to the other file servers. The
+     * shorter length is the one that a recovery without that replica's response would decide.
+     */
+    private CompletableFuture<FileRecord> copyPrefixOrOmitTail(
+        long length, CompletableFuture<Void> fences) {
+      return copyPrefix(length)
+          .exceptionallyCompose(failure -> fences.thenCompose(_ -> omitTail(length, failure)));
+    }
+
+    private CompletableFuture<FileRecord> omitTail(long length, Throwable copyFailure) {
+      OptionalLong shorterLength = createDecision().decideShorterLength(length);
+      if (shorterLength.isEmpty()) {
+        return CompletableFuture.failedFuture(copyFailure);
+      }
+      return checkSealIsAllowed(shorterLength.getAsLong())
+          .thenCompose(_ -> copyPrefix(shorterLength.getAsLong()));
     }
 
     /** Returns the sealed record once two servers hold the first {@code length} bytes. */

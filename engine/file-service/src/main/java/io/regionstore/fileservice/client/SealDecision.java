@@ -70,6 +70,16 @@ record SealDecision(
     return OptionalLong.empty();
   }
 
+  /**
+   * Returns a length below {@code length} that covers every acknowledged append, if the evidence
+   * proves one while the replicas that have {@code length} bytes count as absent.
+   */
+  OptionalLong decideShorterLength(long length) {
+    List<Response> shorterResponses =
+        responses.stream().filter(response -> response.replica().getLength() < length).toList();
+    return new SealDecision(replicas, shorterResponses, lostServerNames).decideLength();
+  }
+
   /** Returns the servers that have not responded, and may hold more than those that have. */
   Set<String> findAbsentServerNames() {
     // With no intact replica, even a server whose length is known is needed, for its bytes.

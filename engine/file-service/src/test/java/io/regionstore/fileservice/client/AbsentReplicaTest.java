@@ -237,8 +237,8 @@ class AbsentReplicaTest extends OpenSegmentFixture {
     first.restartAfter(first.disk::wipe);
     declareLost(second);
 
-    assertThat(cluster.awaitFailure(cluster.startClient().files().fenceAndSeal(fileId)))
-        .hasMessageContaining("damaged, empty or old: [server-0]; counted as lost: [server-1]");
+    assertSealNeedsDisksOfFirstAndSecond(
+        "damaged, empty or old: [server-0]; counted as lost: [server-1]");
 
     second.start();
     assertRecoversWithin(PROMPT_RECOVERY);
@@ -250,8 +250,7 @@ class AbsentReplicaTest extends OpenSegmentFixture {
     declareFirstAndSecondLost();
     cluster.runForSeconds(120);
 
-    assertThat(cluster.awaitFailure(cluster.startClient().files().fenceAndSeal(fileId)))
-        .hasMessageContaining("counted as lost: [server-0, server-1]");
+    assertSealNeedsDisksOfFirstAndSecond("counted as lost: [server-0, server-1]");
 
     second.start();
     assertRecoversWithin(Duration.ofSeconds(3));
@@ -289,6 +288,13 @@ class AbsentReplicaTest extends OpenSegmentFixture {
 
   private void deleteReplicaOfFirst() {
     first.deleteJournalFiles();
+  }
+
+  private void assertSealNeedsDisksOfFirstAndSecond(String expectedMessage) {
+    FileService files = cluster.startClient().files();
+    assertThat(cluster.awaitFailure(files.fenceAndSeal(fileId)))
+        .hasMessageContaining(expectedMessage);
+    assertThat(files.getAwaitedDiskServerNames()).containsExactly(first.name, second.name);
   }
 
   private void failWriterAndSecondAndRestartFirst() {

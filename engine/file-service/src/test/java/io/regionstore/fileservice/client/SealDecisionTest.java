@@ -65,6 +65,21 @@ class SealDecisionTest {
         .isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void neverOmitsAcknowledgedTail(int replicaCount) {
+    for (int length : List.of(1, MAX_LENGTH)) {
+      assertThat(
+              generateStates(replicaCount)
+                  .filter(
+                      state ->
+                          createDecision(state).decideShorterLength(length).orElse(MAX_LENGTH)
+                              < getAcknowledgedLength(state))
+                  .findFirst())
+          .isEmpty();
+    }
+  }
+
   private static Stream<List<ReplicaState>> generateStates(int replicaCount) {
     if (replicaCount == 0) {
       return Stream.of(List.of());
@@ -89,6 +104,10 @@ class SealDecisionTest {
   }
 
   private static OptionalLong decideLength(List<ReplicaState> state) {
+    return createDecision(state).decideLength();
+  }
+
+  private static SealDecision createDecision(List<ReplicaState> state) {
     var locations = new ArrayList<ReplicaLocation>();
     var responses = new ArrayList<Response>();
     var lostServerNames = new HashSet<String>();
@@ -106,7 +125,7 @@ class SealDecisionTest {
         lostServerNames.add(location.getServerName());
       }
     }
-    return new SealDecision(locations, responses, lostServerNames).decideLength();
+    return new SealDecision(locations, responses, lostServerNames);
   }
 
   private static Response createResponse(ReplicaLocation location, ReplicaState replica) {

@@ -81,7 +81,7 @@ public final class NodeWaits {
   }
 
   private static String describeAwaitedDisks(Collection<String> serverNames) {
-    return ("the cluster waits for an earlier disk of the file servers %s, which run on other disks now."
+    return ("the cluster waits for an earlier disk of the file servers %s, which run on other disks now or count as lost."
             + " Restart one of them on the directories that it ran on before. If those are all lost, restore a backup")
         .formatted(serverNames);
   }
