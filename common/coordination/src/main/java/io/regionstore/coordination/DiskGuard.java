@@ -226,7 +226,10 @@ final class DiskGuard {
               .thenCompose(_ -> advanceDiskEpoch())
               .thenRun(() -> enterPhase(Phase.PUBLISHING));
       case PUBLISHING -> startZooKeeper();
-      case JOINING -> approveLeaders();
+      case JOINING ->
+          zooKeeper.lacksDurableData() && evidence.isEmptyVoterRequired()
+              ? abortCopy()
+              : approveLeaders();
       case RUNNING ->
           maintainPin()
               .thenCompose(_ -> advanceDiskEpoch())
@@ -284,6 +287,18 @@ final class DiskGuard {
     return retirement
         .thenCompose(_ -> diskEpochs.renewDisk())
         .thenRun(() -> enterPhase(Phase.PUBLISHING));
+  }
+
+  /**
+   * A member without data does not vote, so after a declaration no leader may remain to copy from.
+   * A snapshot that arrives before ZooKeeper has stopped may have been acknowledged, and is kept.
+   */
+  private CompletableFuture<Void> abortCopy() {
+    return DiskTasks.runOnDisk(environment, zooKeeper::stop)
+        .thenRun(
+            () ->
+                enterPhase(
+                    zooKeeper.lacksDurableData() ? Phase.AWAITING_QUORUM : Phase.PUBLISHING));
   }
 
   private CompletableFuture<Void> retireData() {

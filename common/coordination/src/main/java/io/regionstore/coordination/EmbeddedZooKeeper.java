@@ -28,6 +28,7 @@ import java.util.function.IntPredicate;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeer.QuorumServer;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
@@ -67,6 +68,8 @@ final class EmbeddedZooKeeper {
           entry("zookeeper.commitProcessor.numWorkerThreads", "2"));
 
   private static final Logger LOGGER = LoggerFactory.getLogger(EmbeddedZooKeeper.class);
+  private static final String VERSION_DIRECTORY_NAME =
+      FileTxnSnapLog.version + FileTxnSnapLog.VERSION;
   private static final int TICK_MILLIS = 100;
   private static final int FAST_LEADER_ELECTION = 3;
   private static final int MAX_SESSION_TIMEOUT_MILLIS = 60_000;
@@ -86,7 +89,7 @@ final class EmbeddedZooKeeper {
   /**
    * What was durable at the last stop. A restart in this process that reaches it has lost nothing.
    */
-  private long durableZxid = -1;
+  private volatile long durableZxid = -1;
 
   EmbeddedZooKeeper(Settings settings, Ensemble ensemble, Path dataDirectory, DiskMonitor monitor) {
     this.monitor = monitor;
@@ -110,6 +113,12 @@ final class EmbeddedZooKeeper {
   boolean hasCrashed() {
     QuorumPeer currentPeer = peer;
     return currentPeer != null && (!currentPeer.isAlive() || findFailure().isPresent());
+  }
+
+  /** Returns whether the running or last stopped member has stored no snapshot or transaction. */
+  boolean lacksDurableData() {
+    GuardedPeer currentPeer = peer;
+    return (currentPeer == null ? durableZxid : currentPeer.getFiles().getDurableZxid()) < 0;
   }
 
   Optional<Exception> findFailure() {
@@ -227,7 +236,10 @@ final class EmbeddedZooKeeper {
     // The read of the data may have been slow.
     monitor.checkDirectory();
     Path oldDirectory = directory.resolveSibling("zookeeper.old");
-    if (Files.exists(directory)) {
+    if (new ZooKeeperDirectory(directory.resolve(VERSION_DIRECTORY_NAME)).lacksDataFiles()) {
+      // The remains of an interrupted copy must not replace the data that was retired before it.
+      PathUtils.deleteDirectory(directory);
+    } else if (Files.exists(directory)) {
       if (Files.exists(oldDirectory)) {
         PathUtils.deleteDirectory(oldDirectory);
       }

@@ -54,6 +54,16 @@ record ZooKeeperDirectory(Path path) {
     return findNewestZxid(listNewestFirst(SNAPSHOT_FILE_PREFIX).stream());
   }
 
+  /** Returns whether a listing succeeds, and has neither a snapshot nor a log. */
+  boolean lacksDataFiles() {
+    try {
+      return listNewestFirst(SNAPSHOT_FILE_PREFIX).isEmpty()
+          && listNewestFirst(LOG_FILE_PREFIX).isEmpty();
+    } catch (IOException exception) {
+      return false;
+    }
+  }
+
   /**
    * Returns the zxid that a load has after {@link #truncateAfter}. Throws if the files that would
    * remain cannot produce the tree at {@code zxid}, as when only a newer snapshot contains it.

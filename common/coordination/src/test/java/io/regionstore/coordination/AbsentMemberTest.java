@@ -3,15 +3,21 @@ package io.regionstore.coordination;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.awaitility.Awaitility.await;
 
 import io.regionstore.coordination.CoordinatorAdmin.Member;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The wait of restarted coordinators for an absent one, and each way in which it ends. */
 class AbsentMemberTest extends EnsembleFixture {
@@ -166,6 +172,42 @@ class AbsentMemberTest extends EnsembleFixture {
     assertThat(IntStream.range(0, 3)).allMatch(index -> ensemble.hasRecord(index, "/earlier"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void continuesAfterDeclarationDuringCopyToEmptyDisk(boolean isRestarted) throws IOException {
+    formEnsemble();
+    createRecord("/record");
+    ensemble.stopMembers(1);
+    ensemble.wipeDisk(1);
+    interruptCopyToMemberOne();
+    if (isRestarted) {
+      ensemble.stopMembers(1);
+      ensemble.startMembers(1);
+    }
+    assertNotServing(0, 1);
+
+    declareLost("member-2");
+
+    ensemble.waitUntilAllServe();
+    ensemble.startMembers(2);
+    assertRecovered("/record", 2);
+  }
+
+  @Test
+  void keepsRetiredDataAfterDeclarationDuringCopyToLostMember() throws IOException {
+    formEnsemble();
+    ensemble.stopMembers(1);
+    declareLost("member-1");
+    createRecord("/record");
+    interruptCopyToMemberOne();
+
+    declareLost("member-2");
+
+    ensemble.waitUntilAllServe();
+    assertThat(ensemble.hasRecord(1, "/record")).isTrue();
+    assertThat(ensemble.getDirectory(1).resolve("zookeeper.old/version-2/snapshot.0")).exists();
+  }
+
   @Test
   void rejectsAnInvalidDeclaration() {
     formEnsemble();
@@ -217,6 +259,25 @@ class AbsentMemberTest extends EnsembleFixture {
     ensemble.wipeDisk(1);
     ensemble.startMembers(1);
     ensemble.waitUntilAwaiting(1, "member-2");
+  }
+
+  /** Starts member 1, and stops member 2 after the renewal of disk 1 but before its snapshot. */
+  private void interruptCopyToMemberOne() {
+    Path temporarySnapshot = getZooKeeperDirectory(1).resolve("new-snapshot.tmp");
+    var hasCopyFailed = new AtomicBoolean();
+    ensemble.setDiskHook(
+        1,
+        _ -> {
+          if (Files.exists(temporarySnapshot)) {
+            hasCopyFailed.set(true);
+            throw new IOException("injected failure of " + temporarySnapshot);
+          }
+        });
+    ensemble.startMembers(1);
+    await().atMost(Duration.ofSeconds(60)).untilTrue(hasCopyFailed);
+    ensemble.stopMembers(2);
+    assertNotServing(0, 1);
+    ensemble.setDiskHook(1, DiskHook.NONE);
   }
 
   /** No disk is damaged, but members 0 and 2 cannot know that. */
