@@ -149,9 +149,16 @@ final class DiskEpochFile {
     return record.getServedDiskEpochsList();
   }
 
-  /** Returns whether this member is known to have reached a disk epoch that its disk lacks. */
+  /** Returns whether this member is known to have reached a state that its disk lacks. */
   boolean isDiskOld() {
-    return record.getKnownDiskEpochs(record.getMemberIndex()) > record.getDiskEpoch();
+    return record.getKnownDiskEpochs(record.getMemberIndex()) > record.getDiskEpoch()
+        || isSuperseded();
+  }
+
+  /** Returns whether another disk of this member has been renewed since this one. */
+  boolean isSuperseded() {
+    return record.getKnownIncarnationsOrDefault(record.getMemberIndex(), 0)
+        > record.getIncarnation();
   }
 
   List<String> getMemberNames() {
@@ -256,7 +263,17 @@ final class DiskEpochFile {
 
   /** Makes an old disk current. Its ZooKeeper data must have been retired. */
   CompletableFuture<Void> renewDisk() {
-    return updateRecord(builder -> passKnownDiskEpoch(builder.clearSyncedZxid()));
+    return updateRecord(
+        builder -> {
+          passKnownDiskEpoch(builder.clearSyncedZxid());
+          int ownIndex = builder.getMemberIndex();
+          long renewalCount = builder.getKnownIncarnationsOrDefault(ownIndex, 0) >>> Integer.SIZE;
+          // The random bits order the concurrent renewals of two processes with one address.
+          long incarnation =
+              ((renewalCount + 1) << Integer.SIZE)
+                  | Integer.toUnsignedLong(environment.getRandom().nextInt());
+          builder.setIncarnation(incarnation).putKnownIncarnations(ownIndex, incarnation);
+        });
   }
 
   /** Rejects further updates, and completes when the earlier ones have ended. */
@@ -277,7 +294,15 @@ final class DiskEpochFile {
   private static void raiseDiskEpochs(DiskEpochRecord.Builder builder, MemberStatus status) {
     EnsembleIdentities.mergeIdentity(builder, status);
     for (int index = 0; index < builder.getKnownDiskEpochsCount(); index++) {
-      raiseDiskEpoch(builder, index, status.getKnownDiskEpochs(index));
+      long incarnation = status.getKnownIncarnationsOrDefault(index, 0);
+      if (incarnation > builder.getKnownIncarnationsOrDefault(index, 0)) {
+        builder.putKnownIncarnations(index, incarnation);
+      }
+      // The disk epoch of a superseded process would make the disk of its replacement old.
+      if (index != status.getMemberIndex()
+          || status.getIncarnation() >= builder.getKnownIncarnationsOrDefault(index, 0)) {
+        raiseDiskEpoch(builder, index, status.getKnownDiskEpochs(index));
+      }
     }
   }
 

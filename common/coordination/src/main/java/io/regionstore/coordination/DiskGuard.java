@@ -34,6 +34,9 @@ final class DiskGuard {
   private static final Duration WAIT_MESSAGE_INTERVAL = Duration.ofSeconds(5);
   private static final int DISK_EPOCHS_PER_PURGE = 300;
   private static final int STEPS_PER_LOAD_RETRY = 200;
+  private static final String SUPERSEDED_REASON =
+      "another process with its address has replaced it. Stop this one, or stop the other and"
+          + " restart this one";
 
   private enum Phase {
     /** The peers' responses do not yet show what the disk is. */
@@ -46,7 +49,9 @@ final class DiskGuard {
     JOINING,
     RUNNING,
     /** ZooKeeper has failed, and is reloaded when the disk accepts a write. */
-    RECOVERING
+    RECOVERING,
+    /** Another process has renewed a disk as this member. A renewal here would displace it. */
+    SUPERSEDED
   }
 
   private final Environment environment;
@@ -58,6 +63,7 @@ final class DiskGuard {
   private final QuorumPin pin;
   private final RestartEvidence evidence;
   private final DivergenceEvidence divergence;
+  private final IncarnationFence fence;
   private final DiskMonitor monitor;
   private final Optional<Duration> absentMemberTimeout;
   private Phase phase = Phase.CHECKING;
@@ -69,6 +75,9 @@ final class DiskGuard {
 
   /** Whether the last step could not proceed without a further peer. */
   private boolean isAwaitingPeers;
+
+  /** Whether this process has found its disk current, or has renewed it. */
+  private boolean wasDiskCurrent;
 
   /** Whether the disk has been renewed, and ZooKeeper has not started since. */
   private boolean isRenewalPending;
@@ -102,6 +111,7 @@ final class DiskGuard {
     this.pin = new QuorumPin(ensemble, zooKeeper, diskEpochs, peers);
     this.evidence = new RestartEvidence(ensemble, diskEpochs, peers, pin, leaderApproval);
     this.divergence = new DivergenceEvidence(ensemble, zooKeeper, peers);
+    this.fence = new IncarnationFence(diskEpochs::getRecord);
     this.monitor = monitor;
     this.absentMemberTimeout = absentMemberTimeout;
     new AdminHandlers(ensemble, diskEpochs, peers).serveMethods(transport, this::buildReport);
@@ -132,6 +142,9 @@ final class DiskGuard {
   }
 
   Optional<String> findUnreadyReason() {
+    if (phase == Phase.SUPERSEDED) {
+      return Optional.of(SUPERSEDED_REASON);
+    }
     Optional<String> fault =
         monitor
             .findStallReason()
@@ -192,6 +205,9 @@ final class DiskGuard {
   }
 
   private CompletableFuture<Void> advancePhase() {
+    if (wasDiskCurrent && diskEpochs.isSuperseded()) {
+      return leaveEnsemble();
+    }
     if (diskEpochs.isDiskOld() && phase != Phase.AWAITING_QUORUM) {
       LOGGER.warn(
           "This disk is empty or old: it has disk epoch {}, and this member had reached {}",
@@ -234,7 +250,16 @@ final class DiskGuard {
           maintainPin()
               .thenCompose(_ -> advanceDiskEpoch())
               .thenCompose(_ -> purgeSnapshotsIfDue());
+      case SUPERSEDED -> Futures.completedVoid();
     };
+  }
+
+  private CompletableFuture<Void> leaveEnsemble() {
+    if (phase == Phase.SUPERSEDED) {
+      return Futures.completedVoid();
+    }
+    LOGGER.error("This coordinator leaves its quorum: {}", SUPERSEDED_REASON);
+    return stopZooKeeper(Phase.SUPERSEDED);
   }
 
   private CompletableFuture<Void> admitNewDisk() {
@@ -314,6 +339,9 @@ final class DiskGuard {
     if (isRenewalPending && !evidence.isRenewalPublished()) {
       return awaitPeers("a majority of other coordinators to store that this disk was renewed");
     }
+    if (peers.isPredecessorConnected()) {
+      return awaitPeers("the replaced process with this address to leave its quorum");
+    }
     if (pin.findOwnExcludedDiskEpoch().isPresent()) {
       return awaitPeers("the coordinators that served without this one to admit it");
     }
@@ -328,6 +356,7 @@ final class DiskGuard {
             () ->
                 zooKeeper.start(
                     diskEpochs.getRecord(),
+                    fence,
                     index -> isApprovedLeader.test(index),
                     this::isExcluded))
         .thenAccept(
@@ -384,7 +413,7 @@ final class DiskGuard {
   }
 
   private Duration getStepInterval() {
-    return phase == Phase.RUNNING || phase == Phase.RECOVERING
+    return phase == Phase.RUNNING || phase == Phase.RECOVERING || phase == Phase.SUPERSEDED
         ? DISK_EPOCH_INTERVAL
         : STARTUP_STEP_INTERVAL;
   }
@@ -395,6 +424,7 @@ final class DiskGuard {
 
   private MemberStatus.Builder describeMember() {
     MemberStatus.Builder status = MemberStatus.newBuilder().setIsServing(zooKeeper.isServing());
+    status.addAllSupersededIndexes(fence.listSupersededIndexes());
     if (phase == Phase.AWAITING_QUORUM) {
       return status.setLogPosition(LogPosition.getDefaultInstance());
     }
@@ -429,6 +459,7 @@ final class DiskGuard {
   private void enterPhase(Phase newPhase) {
     LOGGER.info("Coordinator {} is {}", ensemble.ownIndex() + 1, newPhase);
     phase = newPhase;
+    wasDiskCurrent |= newPhase == Phase.PUBLISHING;
     stepsInPhase = 0;
     divergence.resetTreeConfirmation();
   }

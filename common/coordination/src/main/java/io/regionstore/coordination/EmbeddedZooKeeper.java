@@ -254,7 +254,10 @@ final class EmbeddedZooKeeper {
    * Starts the member. Returns false if its data cannot be loaded, or contradicts {@code record}.
    */
   synchronized boolean start(
-      DiskEpochRecord record, IntPredicate isApprovedLeader, IntPredicate isExcluded)
+      DiskEpochRecord record,
+      IncarnationFence fence,
+      IntPredicate isApprovedLeader,
+      IntPredicate isExcluded)
       throws IOException {
     DurableZooKeeperFiles files = openFiles();
     try {
@@ -266,7 +269,12 @@ final class EmbeddedZooKeeper {
     files.raiseDurableZxid(durableZxid);
     var newPeer =
         new GuardedPeer(
-            files, record.getIdentity().getClusterId(), ensemble, isApprovedLeader, isExcluded);
+            files,
+            record.getIdentity().getClusterId(),
+            ensemble,
+            fence,
+            isApprovedLeader,
+            isExcluded);
     configurePeer(newPeer);
     try {
       newPeer.start();

@@ -2,6 +2,7 @@ package io.regionstore.coordination;
 
 import io.regionstore.coordination.CoordinatorMessages.LogPosition;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.function.IntPredicate;
@@ -15,6 +16,7 @@ import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.Follower;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
+import org.apache.zookeeper.server.quorum.LearnerHandler;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.Vote;
 import org.apache.zookeeper.server.util.ZxidUtils;
@@ -26,6 +28,7 @@ final class GuardedPeer extends QuorumPeer {
 
   private final DurableZooKeeperFiles files;
   private final Ensemble ensemble;
+  private final IncarnationFence fence;
   private final VerifiedDatabase database;
   private final IntPredicate isApprovedLeader;
   private final IntPredicate isExcluded;
@@ -43,11 +46,13 @@ final class GuardedPeer extends QuorumPeer {
       DurableZooKeeperFiles files,
       long clusterId,
       Ensemble ensemble,
+      IncarnationFence fence,
       IntPredicate isApprovedLeader,
       IntPredicate isExcluded)
       throws SaslException {
     this.files = files;
     this.ensemble = ensemble;
+    this.fence = fence;
     this.isApprovedLeader = isApprovedLeader.and(isExcluded.negate());
     this.isExcluded = isExcluded;
     database =
@@ -75,6 +80,7 @@ final class GuardedPeer extends QuorumPeer {
         };
     setTxnFactory(files);
     setZKDatabase(database);
+    fence.installHeaderWriter(this);
   }
 
   int getZnodeCount() {
@@ -180,6 +186,17 @@ final class GuardedPeer extends QuorumPeer {
   @Override
   protected Leader makeLeader(FileTxnSnapLog log) throws IOException, X509Exception {
     return new Leader(this, new LeaderZooKeeperServer(log, this, database)) {
+      /** The handler's thread calls this before its first read, and ends at an exception. */
+      @Override
+      public void addLearnerHandler(LearnerHandler handler) {
+        super.addLearnerHandler(handler);
+        try {
+          fence.admitFollower(handler, handler.getSocket());
+        } catch (IOException exception) {
+          throw new UncheckedIOException(exception);
+        }
+      }
+
       @Override
       public long getEpochToPropose(long serverId, long lastAcceptedEpoch)
           throws InterruptedException, IOException {
@@ -271,6 +288,7 @@ final class GuardedPeer extends QuorumPeer {
    */
   @Override
   protected synchronized void setFollower(@Nullable Follower newFollower) {
+    fence.removeConnection(this);
     if (newFollower == null && getSyncMode() == SyncMode.TRUNC) {
       database.clear();
     }

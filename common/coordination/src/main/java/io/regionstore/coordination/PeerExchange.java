@@ -99,10 +99,22 @@ final class PeerExchange {
     return peers.stream().filter(peer -> peer.status == null).anyMatch(this::isOnlyWitness);
   }
 
-  /** Counts the peers that have stored this disk's epoch. */
+  /** Counts the peers that have stored this disk's epoch and incarnation. */
   int countInformedPeers() {
     return countPeers(
-        status -> status.getKnownDiskEpochs(ensemble.ownIndex()) >= diskEpochs.getDiskEpoch());
+        status ->
+            status.getKnownDiskEpochs(ensemble.ownIndex()) >= diskEpochs.getDiskEpoch()
+                && status.getKnownIncarnationsOrDefault(ensemble.ownIndex(), 0)
+                    >= diskEpochs.getRecord().getIncarnation());
+  }
+
+  /** Returns whether a peer last reported a connection to an earlier incarnation of this member. */
+  boolean isPredecessorConnected() {
+    return countPeers(
+            status ->
+                !diskEpochs.isDeclaredLost(status.getMemberIndex())
+                    && status.getSupersededIndexesList().contains(ensemble.ownIndex()))
+        > 0;
   }
 
   /** Returns the response to the last call to the peer, or nothing if that call failed. */
@@ -240,6 +252,8 @@ final class PeerExchange {
         .addAllServedDiskEpochs(diskEpochs.getServedDiskEpochs())
         .addAllMemberNames(diskEpochs.getMemberNames())
         .setMemberIndex(ensemble.ownIndex())
+        .setIncarnation(diskEpochs.getRecord().getIncarnation())
+        .putAllKnownIncarnations(diskEpochs.getRecord().getKnownIncarnationsMap())
         .setPin(diskEpochs.getPin())
         .setIdentity(diskEpochs.getRecord().getIdentity())
         .build();

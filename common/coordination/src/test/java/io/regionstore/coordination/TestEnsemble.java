@@ -29,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
@@ -133,19 +134,32 @@ final class TestEnsemble implements AutoCloseable {
    * Runs {@code action} while the member votes without its guard, as it does right after a pause.
    */
   void runUnguardedMember(int index, Runnable action) throws IOException {
+    try {
+      runZooKeeper(index, getDirectory(index), action);
+    } finally {
+      waitUntilPortsAreFree(index);
+    }
+  }
+
+  /** As {@link #runUnguardedMember}, on the copy that {@link #saveDisk} has made. */
+  void runSavedMember(int index, Runnable action) throws IOException {
+    runZooKeeper(index, getSavedDirectory(index), action);
+  }
+
+  private void runZooKeeper(int index, Path dataDirectory, Runnable action) throws IOException {
     var zooKeeper =
         new EmbeddedZooKeeper(
             settings,
             new Ensemble(addresses, index),
-            getDirectory(index),
-            new DiskMonitor(
-                DirectoryIdentity.readIdentity(getDirectory(index)), DiskHook.NONE, TIMEOUT));
-    assertThat(zooKeeper.start(readDiskEpochs(index), _ -> true, _ -> false)).isTrue();
+            dataDirectory,
+            new DiskMonitor(DirectoryIdentity.readIdentity(dataDirectory), DiskHook.NONE, TIMEOUT));
+    DiskEpochRecord record = readDiskEpochs(dataDirectory);
+    assertThat(zooKeeper.start(record, new IncarnationFence(() -> record), _ -> true, _ -> false))
+        .isTrue();
     try {
       action.run();
     } finally {
       zooKeeper.stop();
-      waitUntilPortsAreFree(index);
     }
   }
 
@@ -187,8 +201,13 @@ final class TestEnsemble implements AutoCloseable {
 
   /** Removes from a stopped member's record the fields that release 0.2.0 did not store. */
   void downgradeDiskEpochs(int index) throws IOException {
-    DiskEpochRecord record =
-        readDiskEpochs(index).toBuilder().clearIdentity().clearSyncedZxid().build();
+    updateDiskEpochs(index, record -> record.clearIdentity().clearSyncedZxid());
+  }
+
+  /** Rewrites the record of a stopped member. */
+  void updateDiskEpochs(int index, UnaryOperator<DiskEpochRecord.Builder> change)
+      throws IOException {
+    DiskEpochRecord record = change.apply(readDiskEpochs(index).toBuilder()).build();
     Files.write(getDiskEpochPath(index), DiskEpochFile.encodeRecord(record));
   }
 
@@ -205,12 +224,12 @@ final class TestEnsemble implements AutoCloseable {
   }
 
   void saveDisk(int index) throws IOException {
-    PathUtils.copyDirectory(getDirectory(index), directory.resolve("saved-" + index));
+    PathUtils.copyDirectory(getDirectory(index), getSavedDirectory(index));
   }
 
   void restoreDisk(int index) throws IOException {
     wipeDisk(index);
-    Files.move(directory.resolve("saved-" + index), getDirectory(index));
+    Files.move(getSavedDirectory(index), getDirectory(index));
   }
 
   /** Rolls the disk back without a trace in its disk epochs. */
@@ -232,7 +251,12 @@ final class TestEnsemble implements AutoCloseable {
   }
 
   DiskEpochRecord readDiskEpochs(int index) throws IOException {
-    return DiskEpochFile.readRecord(getDiskEpochPath(index), /* isDataExpendable= */ false)
+    return readDiskEpochs(getDirectory(index));
+  }
+
+  private static DiskEpochRecord readDiskEpochs(Path dataDirectory) throws IOException {
+    return DiskEpochFile.readRecord(
+            dataDirectory.resolve(DiskEpochFile.FILE_NAME), /* isDataExpendable= */ false)
         .orElseThrow();
   }
 
@@ -321,6 +345,10 @@ final class TestEnsemble implements AutoCloseable {
 
   private static String getName(int index) {
     return "member-" + index;
+  }
+
+  private Path getSavedDirectory(int index) {
+    return directory.resolve("saved-" + index);
   }
 
   private Path getDiskEpochPath(int index) {

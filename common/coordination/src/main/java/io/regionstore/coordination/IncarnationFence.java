@@ -1,0 +1,129 @@
+package io.regionstore.coordination;
+
+import io.regionstore.coordination.CoordinatorMessages.DiskEpochRecord;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.auth.QuorumAuthLearner;
+
+/**
+ * Keeps a process out of every quorum once a replacement at its address has renewed its disk.
+ * ZooKeeper cannot distinguish the two, because they have the same server id.
+ *
+ * <p>Each renewal starts a higher incarnation of the member. A member that has stored it accepts no
+ * lower one as its follower or leader, and reports the earlier connections that remain. The
+ * replacement starts ZooKeeper after a majority of the others has stored it, and has none.
+ *
+ * <pre>
+ * header = followerIndex:int32 followerIncarnation:int64 minLeaderIncarnation:int64
+ * </pre>
+ *
+ * A follower sends this big-endian header before ZooKeeper's first packet. Thread-safe.
+ */
+final class IncarnationFence {
+  private static final int HEADER_BYTES = Integer.BYTES + 2 * Long.BYTES;
+
+  private record Connection(int peerIndex, long minPeerIncarnation) {}
+
+  private final Supplier<DiskEpochRecord> recordSupplier;
+
+  /** Its lock also covers the read of the record, so a report misses no admitted connection. */
+  private final Map<Thread, Connection> connectionsByThread = new HashMap<>();
+
+  /** {@code recordSupplier} returns this member's durable record. */
+  IncarnationFence(Supplier<DiskEpochRecord> recordSupplier) {
+    this.recordSupplier = recordSupplier;
+  }
+
+  /** Makes {@code peer} send the header. ZooKeeper has no setter for its only hook before that. */
+  void installHeaderWriter(GuardedPeer peer) {
+    var writer =
+        new QuorumAuthLearner() {
+          @Override
+          public void authenticate(Socket socket, String hostname) throws IOException {
+            // Other threads call the hook for connections to the election port.
+            if (Thread.currentThread().equals(peer)) {
+              socket.getOutputStream().write(registerLeader(peer, peer.getLeaderIndex()));
+            }
+          }
+
+          @Override
+          public void shutdown() {}
+        };
+    try {
+      Field field = QuorumPeer.class.getDeclaredField("authLearner");
+      field.setAccessible(true);
+      field.set(peer, writer);
+    } catch (ReflectiveOperationException exception) {
+      throw new LinkageError("this version of ZooKeeper has no QuorumPeer.authLearner", exception);
+    }
+  }
+
+  /** Blocks on the header from {@code socket}, and throws if either side is superseded. */
+  void admitFollower(Thread handler, Socket socket) throws IOException {
+    var input = new DataInputStream(socket.getInputStream());
+    int followerIndex = input.readInt();
+    long followerIncarnation = input.readLong();
+    long minLeaderIncarnation = input.readLong();
+    synchronized (connectionsByThread) {
+      DiskEpochRecord record = recordSupplier.get();
+      long minFollowerIncarnation = record.getKnownIncarnationsOrDefault(followerIndex, 0);
+      if (followerIncarnation < minFollowerIncarnation
+          || record.getIncarnation() < minLeaderIncarnation) {
+        throw new IOException(
+            ("coordinator %d has incarnation=%x, expected at least %x, and this leader has"
+                    + " incarnation=%x, expected at least %x")
+                .formatted(
+                    followerIndex + 1,
+                    followerIncarnation,
+                    minFollowerIncarnation,
+                    record.getIncarnation(),
+                    minLeaderIncarnation));
+      }
+      connectionsByThread.put(handler, new Connection(followerIndex, followerIncarnation));
+    }
+  }
+
+  /** Removes the connection of {@code thread}, if any. The end of a thread does that too. */
+  void removeConnection(Thread thread) {
+    synchronized (connectionsByThread) {
+      connectionsByThread.remove(thread);
+    }
+  }
+
+  /** Returns the peers whose connection was admitted before their known incarnation. */
+  List<Integer> listSupersededIndexes() {
+    synchronized (connectionsByThread) {
+      connectionsByThread.keySet().removeIf(thread -> !thread.isAlive());
+      DiskEpochRecord record = recordSupplier.get();
+      return connectionsByThread.values().stream()
+          .filter(
+              connection ->
+                  connection.minPeerIncarnation()
+                      < record.getKnownIncarnationsOrDefault(connection.peerIndex(), 0))
+          .map(Connection::peerIndex)
+          .toList();
+    }
+  }
+
+  /** Returns the header for that leader. */
+  private byte[] registerLeader(Thread follower, int leaderIndex) {
+    synchronized (connectionsByThread) {
+      DiskEpochRecord record = recordSupplier.get();
+      long minLeaderIncarnation = record.getKnownIncarnationsOrDefault(leaderIndex, 0);
+      connectionsByThread.put(follower, new Connection(leaderIndex, minLeaderIncarnation));
+      return ByteBuffer.allocate(HEADER_BYTES)
+          .putInt(record.getMemberIndex())
+          .putLong(record.getIncarnation())
+          .putLong(minLeaderIncarnation)
+          .array();
+    }
+  }
+}
