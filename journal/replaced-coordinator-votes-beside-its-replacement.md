@@ -13,11 +13,31 @@ The tester's script now has one leader throughout, and reads all rows.
 
 **Cost.** ZooKeeper's own log lines show 13-digit server ids. No stored format changes.
 
-**Remains.** Two live processes with the same address have the same id. On real processes, the host name of a partitioned coordinator moved to an empty replacement, and the old process's network returned.
-A later partition gave two leaders with different logs for 22 s, until the run ended. There was one leader if the old process had been stopped.
-If it had been declared lost, it left the election in the one run, but that depends on a race with its status exchange.
-
-This is outside the fault model: the disk was not lost, and an operator started a fourth coordinator. The model and the procedures now require that the old process is stopped.
-A server id per disk would need a restart of every member's ZooKeeper at each replacement. A higher disk epoch for the replacement would leave that race.
-
 **Test.** `CoordinatorTest#admitsNoReplacedProcessAfterMove` failed without the fix.
+
+## A replacement with the same address
+
+Two live processes with one address have one server id. On real processes, the host name of a partitioned coordinator moved to an empty replacement, and the old process's network returned.
+A later partition gave two leaders with different logs. The manual at first put that outside the fault model, which was no fix.
+
+**Fix.** Each renewal of a disk starts a higher *incarnation* of the member, which the status exchange stores and spreads. Its random bits order two concurrent renewals.
+
+- A follower sends its own incarnation and the leader's known one before ZooKeeper's first packet, and the leader refuses it if either side is superseded (`IncarnationFence`).
+  The connection's own thread reads that header, so a stalled peer does not block the acceptor.
+- The replacement starts ZooKeeper after a majority of the others has stored its incarnation, and none reports an earlier connection with the old process.
+  Every later quorum of the old process would need one of them, so safety does not depend on what that process learns.
+- A running process that learns of a higher incarnation stays unready until its restart. Otherwise the two would displace each other forever.
+  Its disk epoch is ignored, which would make the replacement's disk old.
+
+**Rejected.** A server id per disk would need a restart of every member's ZooKeeper at each replacement. A higher disk epoch alone would race with ZooKeeper's connections.
+
+**Cost.** 20 bytes per connection to a leader, and two fields in `generations`. The header uses ZooKeeper's field `authLearner` through reflection.
+If a renewal was stored only by an absent peer and the disk is then lost again, that peer's return can supersede the member, which then needs a restart.
+
+**Tests.** `DuplicateMemberTest`, with the mutants `superseded-*`. On real processes whose status exchange was blocked, so that the old one could learn nothing, there were two leaders before the fix, and one after it.
+
+## What remains
+
+A replacement that starts on a *copy* of the running coordinator's directory renews nothing if the peers know no later disk epoch. Both then have one incarnation, and a partition gave two leaders on real processes.
+An incarnation per start would only narrow that: a restart does not wait until a majority of the others has stored it, and such a wait would end the restarts of a pinned quorum.
+`DuplicateMemberTest#admitsNoProcessWhoseDirectoryCopyHasJoined` is the expected failure.
