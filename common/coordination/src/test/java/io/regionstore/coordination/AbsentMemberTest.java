@@ -291,6 +291,9 @@ class AbsentMemberTest extends EnsembleFixture {
   /** Only member 1 has the record, and the other two disks are as after a stop of all three. */
   private void startRolledBackMemberWithoutMemberOne() throws IOException {
     formEnsemble();
+    // The first session draws the cluster id, whose loss would make member 1's directory foreign.
+    createRecord("/earlier");
+    assertRecovered("/earlier");
     ensemble.stopMembers(0, 2);
     ensemble.saveDisk(2);
     // Without its guard, member 2 continues as if its disk had been copied while it ran.
