@@ -186,7 +186,7 @@ final class GuardedPeer extends QuorumPeer {
   @Override
   protected Leader makeLeader(FileTxnSnapLog log) throws IOException, X509Exception {
     return new Leader(this, new LeaderZooKeeperServer(log, this, database)) {
-      /** The handler's thread calls this before its first read, and ends at an exception. */
+      // The handler's thread calls this before its first read, and ends at an exception.
       @Override
       public void addLearnerHandler(LearnerHandler handler) {
         super.addLearnerHandler(handler);
