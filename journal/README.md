@@ -140,6 +140,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [A corrupt last commit of the journal passed as a torn write](corrupt-last-commit-passes-as-torn.md)
 - [A conditional write with a costly filter times out while its row is being written](costly-condition-starves-on-busy-row.md)
 - [Recurring commit delays keep an isolated region server alive](commit-delays-hide-isolated-server.md)
+- [A declaration during another coordinator's copy left no quorum](declaration-during-copy-leaves-no-quorum.md)
 - [A late mount under running coordinators overwrote their real disks](late-mount-under-coordinators.md)
 - [A master that loses its region servers in turn keeps its term](partitioned-master-fences-every-server.md)
 - [After a restart, deleting the newest version returns an expired one](delete-after-restart-returns-expired-version.md)
