@@ -202,6 +202,11 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [One absent ZooKeeper record deleted replicas, logs and files](one-absent-record-deletes-data.md)
 - [Two processes with one name count as one](duplicate-names-hide-a-process.md)
 - [A gateway of 0.1.0 that an upgrade has missed ignores a revocation](old-gateway-ignores-revocation.md)
+- [A gateway counted as stopped once another machine had its address](reused-address-hides-a-gateway.md)
+- [A serving gateway counted as down without its seeds](serving-gateway-counts-as-down.md)
+- [A gateway served one cluster under the rights of another](gateway-enforces-rights-of-another-cluster.md)
+- [A copy of a cluster waited for the original's processes](copy-waits-for-processes-of-original.md)
+- [A gateway was ready before it had read the rights](gateway-is-ready-without-rights.md)
 - [Coordinators that returned to an older copy lost the later rows](older-coordinators-lose-later-rows.md)
 - [Oversized regions of one row stop all splits by size on their shard](one-row-regions-starve-splits.md)
 - [A split stalls for over 2 s although every role has its quorum](overlapping-faults-prolong-failure-detection.md)

@@ -1,5 +1,7 @@
 package io.regionstore.client;
 
+import io.regionstore.protocol.NodeHeartbeat;
+import io.regionstore.protocol.NodeMethods;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
 import java.util.LinkedHashMap;
@@ -83,6 +85,11 @@ final class DefaultClient implements GatewayClient {
     return context
         .submit(0, context.directory::fetchClusterInfo)
         .thenApply(info -> info.getRegionServerAddressesCount() > 0);
+  }
+
+  @Override
+  public void sendHeartbeat(NodeHeartbeat heartbeat) {
+    context.directory.broadcastRequest(NodeMethods.RECORD_NODE_HEARTBEAT, heartbeat);
   }
 
   @Override

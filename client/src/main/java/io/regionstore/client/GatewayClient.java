@@ -1,5 +1,6 @@
 package io.regionstore.client;
 
+import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
 import java.util.concurrent.CompletableFuture;
@@ -32,4 +33,10 @@ public interface GatewayClient extends RegionStoreClient {
    * Completes with whether it has received any.
    */
   CompletableFuture<Boolean> refreshServers();
+
+  /**
+   * Sends {@code heartbeat} once to the seeds and to the region servers of {@link #refreshServers},
+   * which forward it to the coordinators. Called on the event loop.
+   */
+  void sendHeartbeat(NodeHeartbeat heartbeat);
 }

@@ -108,6 +108,13 @@ final class ServerDirectory {
                     }));
   }
 
+  /** Sends {@code request} to each of {@link #listServers} once, and ignores the outcomes. */
+  <Q> void broadcastRequest(RpcMethod<Q, ?> method, Q request) {
+    for (Address server : listServers()) {
+      var unused = transport.call(server, method, request, CALL_TIMEOUT);
+    }
+  }
+
   CompletableFuture<NodeWaitList> fetchNodeWaits() {
     return callAnyServer(listServers(), AdminMethods.LIST_NODE_WAITS, Empty.getDefaultInstance());
   }

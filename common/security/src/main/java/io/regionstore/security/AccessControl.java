@@ -57,9 +57,11 @@ public final class AccessControl {
 
   private volatile LongFunction<@Nullable String> tableNameFinder = _ -> null;
 
+  /** Present once this process has registered, which precedes {@link #snapshot}. */
+  private volatile OptionalLong deploymentId = OptionalLong.empty();
+
   // Confined to the event loop.
   private boolean isRefreshFailing;
-  private boolean isRegistered;
   private OptionalLong enforcedVersion = OptionalLong.empty();
   private @Nullable PolicyCopies localCopies;
 
@@ -128,6 +130,20 @@ public final class AccessControl {
    */
   public OptionalLong getEnforcedVersion() {
     return localCopies == null ? enforcedVersion : localCopies.getDurableVersion();
+  }
+
+  /** Returns the id of the cluster whose policy this process enforces, once it has registered. */
+  public OptionalLong getDeploymentId() {
+    return deploymentId;
+  }
+
+  public boolean hasReadPolicy() {
+    return snapshot != null;
+  }
+
+  /** See {@link PolicyEnforcers#deregisterProcess}. Called on the loop. */
+  public CompletableFuture<Void> deregisterProcess() {
+    return deploymentId.isPresent() ? enforcers.deregisterProcess() : Futures.completedVoid();
   }
 
   public Credential getCredential() {
@@ -206,8 +222,9 @@ public final class AccessControl {
   }
 
   private CompletableFuture<?> refreshPolicy() {
-    return (isRegistered ? Futures.completedVoid() : enforcers.registerProcess())
-        .thenRun(() -> isRegistered = true)
+    return (deploymentId.isPresent()
+            ? Futures.completedVoid()
+            : enforcers.registerProcess().thenAccept(id -> deploymentId = OptionalLong.of(id)))
         .thenCompose(_ -> store.readVersionedPolicy())
         .thenAccept(
             current -> {

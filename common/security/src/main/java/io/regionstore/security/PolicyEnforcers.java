@@ -7,9 +7,13 @@ import java.util.concurrent.CompletableFuture;
 public interface PolicyEnforcers {
   /**
    * Records this process durably. It precedes the first read of the policy, so that every change
-   * either waits for this process or is part of that read.
+   * either waits for this process or is part of that read. Completes with the deployment id of the
+   * cluster that stores the policy.
    */
-  CompletableFuture<Void> registerProcess();
+  CompletableFuture<Long> registerProcess();
+
+  /** Records that this process serves no further request, so that no change waits for it. */
+  CompletableFuture<Void> deregisterProcess();
 
   /**
    * Completes once no process can enforce a version below {@code policyVersion}. After {@code

@@ -76,7 +76,12 @@ class AccessControlTest {
             context.coordinationStore(),
             new PolicyEnforcers() {
               @Override
-              public CompletableFuture<Void> registerProcess() {
+              public CompletableFuture<Long> registerProcess() {
+                return CompletableFuture.completedFuture(1L);
+              }
+
+              @Override
+              public CompletableFuture<Void> deregisterProcess() {
                 return Futures.completedVoid();
               }
 

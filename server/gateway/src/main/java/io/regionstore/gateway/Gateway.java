@@ -10,6 +10,7 @@ import io.netty.channel.ReflectiveChannelFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
+import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.NettyRuntime;
@@ -65,6 +66,7 @@ public final class Gateway implements Service {
   private final NettyRuntime runtime;
   private final List<GatewayShard> shards = new ArrayList<>();
   private final Server server;
+  private final @Nullable AccessControl accessControl;
 
   /** Written on the blocking executor. */
   private volatile boolean isServing;
@@ -82,6 +84,7 @@ public final class Gateway implements Service {
     this.address = address;
     this.blockingExecutor = runtime.getEnvironment().getBackgroundExecutor();
     this.runtime = runtime;
+    this.accessControl = accessControl;
     long clientTimeoutNanos = settings.get(GatewaySettings.CLIENT_TIMEOUT).toNanos();
     var channelFactory =
         new ReflectiveChannelFactory<ServerChannel>(runtime.getServerChannelClass());
@@ -130,7 +133,9 @@ public final class Gateway implements Service {
           new GatewayShard(
               settings,
               runtime.getShards().get(index).getEnvironment(),
-              transports.get(index),
+              accessControl == null
+                  ? transports.get(index)
+                  : new DeploymentTransport(transports.get(index), accessControl::getDeploymentId),
               readPermitCount,
               memory,
               new RejectionInterceptor(
@@ -157,7 +162,19 @@ public final class Gateway implements Service {
 
   @Override
   public Optional<String> findUnreadyReason() {
-    return isServing ? Optional.empty() : Optional.of("it is starting or stopping");
+    if (!isServing) {
+      return Optional.of("it is starting or stopping");
+    }
+    return accessControl != null && !accessControl.hasReadPolicy()
+        ? Optional.of("it has not yet read the rights from the coordinators")
+        : shards.getFirst().findUnreadyReason();
+  }
+
+  /**
+   * Sends {@code heartbeat} through the servers that it knows. Called on the first shard's loop.
+   */
+  public void sendHeartbeat(NodeHeartbeat heartbeat) {
+    shards.getFirst().sendHeartbeat(heartbeat);
   }
 
   /** Reports the calls of the shard on whose event loop it is called. */

@@ -5,6 +5,7 @@ import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import io.regionstore.client.ClientOptions;
 import io.regionstore.client.GatewayClient;
+import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.EventLoop;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The client, services and metrics of one of a gateway's event loops. */
@@ -27,6 +29,9 @@ final class GatewayShard implements AutoCloseable {
   private final RpcMetrics metrics = new RpcMetrics();
   private final Map<String, ServerMethodDefinition<?, ?>> methodsByName = new HashMap<>();
   private volatile boolean isClosed;
+
+  /** Null once a seed has responded. */
+  private volatile @Nullable String seedFailureMessage = "no response yet";
 
   GatewayShard(
       Settings settings,
@@ -73,12 +78,32 @@ final class GatewayShard implements AutoCloseable {
           () ->
               Futures.handleOutcome(
                   client.refreshServers(),
-                  hasServers ->
-                      loop.schedule(
-                          hasServers ? REFRESH_INTERVAL : REFRESH_RETRY_DELAY,
-                          this::refreshServersPeriodically),
-                  _ -> loop.schedule(REFRESH_RETRY_DELAY, this::refreshServersPeriodically)));
+                  hasServers -> {
+                    seedFailureMessage = null;
+                    loop.schedule(
+                        hasServers ? REFRESH_INTERVAL : REFRESH_RETRY_DELAY,
+                        this::refreshServersPeriodically);
+                  },
+                  failure -> {
+                    if (seedFailureMessage != null) {
+                      seedFailureMessage = String.valueOf(Futures.unwrap(failure).getMessage());
+                    }
+                    loop.schedule(REFRESH_RETRY_DELAY, this::refreshServersPeriodically);
+                  }));
     }
+  }
+
+  /** Thread-safe. */
+  Optional<String> findUnreadyReason() {
+    return Optional.ofNullable(seedFailureMessage)
+        .map(
+            message ->
+                "it has not reached its cluster through %s: %s"
+                    .formatted(GatewaySettings.SEEDS.key(), message));
+  }
+
+  void sendHeartbeat(NodeHeartbeat heartbeat) {
+    client.sendHeartbeat(heartbeat);
   }
 
   /** Thread-safe. */

@@ -1,6 +1,7 @@
 package io.regionstore.launcher;
 
 import io.regionstore.coordination.CoordinatorSettings;
+import io.regionstore.protocol.GatewaySocket;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Settings;
@@ -61,8 +62,12 @@ final class AddressRules {
 
   /** Returns the host name if other machines may have {@code address} too, and "" otherwise. */
   static String readLoopbackHostName(Role role, Address address, Settings settings) {
+    return isAddressAmbiguous(role, address, settings) ? readHostNameOrEmpty() : "";
+  }
+
+  private static String readHostNameOrEmpty() {
     try {
-      return isAddressAmbiguous(role, address, settings) ? readHostName() : "";
+      return readHostName();
     } catch (IOException unknownHostName) {
       return "";
     }
@@ -83,12 +88,24 @@ final class AddressRules {
 
   /** Identifies the processes that reach {@code address}. Empty unless it is a loopback address. */
   static String readLoopbackScope(Address address) {
+    return isLoopback(address) ? readNetworkScope() : "";
+  }
+
+  /** Identifies the socket that a gateway binds for {@code address}. */
+  static GatewaySocket readGatewaySocket(Address address) throws IOException {
+    String boundHost = InetAddress.getByName(address.host()).getHostAddress();
+    return GatewaySocket.newBuilder()
+        .setBoundAddress(new Address(boundHost, address.port()).toString())
+        .setScope(readNetworkScope())
+        .setHostName(readHostNameOrEmpty())
+        .build();
+  }
+
+  private static String readNetworkScope() {
     try {
-      return InetAddress.getAllByName(address.host())[0].isLoopbackAddress()
-          ? Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip()
-              + " "
-              + Files.readSymbolicLink(Path.of("/proc/self/ns/net"))
-          : "";
+      return Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip()
+          + " "
+          + Files.readSymbolicLink(Path.of("/proc/self/ns/net"));
     } catch (IOException unknownScope) {
       return UUID.randomUUID().toString(); // No other process has this scope.
     }

@@ -8,6 +8,7 @@ import io.regionstore.coordination.ZooKeeperTls;
 import io.regionstore.monitoring.node.NodePolicyEnforcers;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.protocol.NodeMethods;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Credential;
@@ -72,7 +73,8 @@ final class ProcessSecurity {
    * Binds the process's port. If the process has a credential, all its connections use TLS from
    * here on, and the result enforces the clients' rights.
    */
-  static Optional<AccessControl> listen(ServerConfiguration configuration, NettyRuntime runtime) {
+  static Optional<AccessControl> listen(
+      ServerConfiguration configuration, NodeIdentity identity, NettyRuntime runtime) {
     Address address = configuration.role().getRpcAddress(configuration.address());
     Credential credential = configuration.credential();
     boolean hasRpcPort = configuration.role() != Role.GATEWAY; // It binds its gRPC port itself.
@@ -97,7 +99,7 @@ final class ProcessSecurity {
                 environment,
                 runtime.getTransport(),
                 store),
-            ServerProcess.createIdentity(configuration));
+            identity);
     var accessControl = new AccessControl(environment, settings, credential, store, enforcers);
     if (hasRpcPort) {
       runtime.listenWithTls(address, credential, accessControl::createGuard);

@@ -1,6 +1,7 @@
 package io.regionstore.launcher;
 
 import io.regionstore.fileservice.server.FileServer;
+import io.regionstore.gateway.Gateway;
 import io.regionstore.gateway.GatewaySettings;
 import io.regionstore.master.Master;
 import io.regionstore.monitoring.CertificateCheckedService;
@@ -38,6 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class ServerProcess {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServerProcess.class);
   private static final int FAILURE_STATUS = 1;
+  private static final Duration DEREGISTRATION_TIMEOUT = Duration.ofSeconds(2);
 
   private ServerProcess() {}
 
@@ -82,8 +84,10 @@ public final class ServerProcess {
             settings.get(ServerSettings.DISK_THREADS));
     runtime.setUptimeClock(SystemCalls::getUptimeNanos);
     IntStream.range(1, selectShardCount(configuration)).forEach(_ -> runtime.addShard());
+    NodeIdentity identity = createIdentity(configuration);
     // Binding comes first, so that a second process with this configuration touches no data.
-    Optional<AccessControl> accessControl = ProcessSecurity.listen(configuration, runtime);
+    Optional<AccessControl> accessControl =
+        ProcessSecurity.listen(configuration, identity, runtime);
     Monitoring.Target target =
         new RoleFactory(configuration, runtime, hooks).createRole(accessControl);
     EventLoop loop = target.loop();
@@ -116,14 +120,12 @@ public final class ServerProcess {
                     () -> ProcessSecurity.startAccessControl(configuration, runtime, control),
                     loop),
                 "starting the access control"));
-    NodeIdentity identity = createIdentity(configuration);
     loop.execute(
-        () ->
-            startNodeHeartbeats(
-                identity, configuration, loop, target.transport(), checkedService, accessControl));
+        () -> startNodeHeartbeats(identity, configuration, target, checkedService, accessControl));
     Runtime.getRuntime()
         .addShutdownHook(
-            new Thread(() -> stopService(service, loop, runtime, stopTimeout), "shutdown"));
+            new Thread(
+                () -> stopService(service, loop, runtime, accessControl, stopTimeout), "shutdown"));
     Monitoring.serve(
         configuration.role().getHttpAddress(configuration.address()),
         target,
@@ -157,18 +159,19 @@ public final class ServerProcess {
   private static void startNodeHeartbeats(
       NodeIdentity identity,
       ServerConfiguration configuration,
-      EventLoop loop,
-      Transport transport,
+      Monitoring.Target target,
       Service service,
       Optional<AccessControl> accessControl) {
+    EventLoop loop = target.loop();
+    Transport transport = target.transport();
     Role role = configuration.role();
     if (role == Role.COORDINATOR) {
       NodeServices.serveHeartbeatTable(loop, transport);
       ProcessSecurity.serveProbes(transport);
     }
     List<Address> receivers =
-        role == Role.GATEWAY
-            ? configuration.settings().get(GatewaySettings.SEEDS)
+        role == Role.GATEWAY && accessControl.isEmpty()
+            ? List.of()
             : NodeServices.listCoordinatorRpcAddresses(configuration.settings());
     NodeServices.startHeartbeats(
         loop,
@@ -176,22 +179,33 @@ public final class ServerProcess {
         identity,
         service,
         () -> accessControl.map(AccessControl::getEnforcedVersion).orElse(OptionalLong.empty()),
-        receivers);
+        receivers,
+        heartbeat -> {
+          if (target.service() instanceof Gateway gateway) {
+            gateway.sendHeartbeat(heartbeat);
+          }
+        });
   }
 
-  static NodeIdentity createIdentity(ServerConfiguration configuration) {
-    return NodeIdentity.newBuilder()
-        .setName(configuration.name())
-        .setRole(configuration.role().getNodeRole())
-        .setAddress(configuration.address().toString())
-        .setLoopbackScope(
-            configuration.credential() == null
-                ? ""
-                : AddressRules.readLoopbackScope(configuration.address()))
-        .setLoopbackHostName(
-            AddressRules.readLoopbackHostName(
-                configuration.role(), configuration.address(), configuration.settings()))
-        .build();
+  static NodeIdentity createIdentity(ServerConfiguration configuration) throws IOException {
+    NodeIdentity.Builder identity =
+        NodeIdentity.newBuilder()
+            .setName(configuration.name())
+            .setRole(configuration.role().getNodeRole())
+            .setAddress(configuration.address().toString())
+            .setLoopbackScope(
+                configuration.credential() == null
+                    ? ""
+                    : AddressRules.readLoopbackScope(configuration.address()))
+            .setLoopbackHostName(
+                AddressRules.readLoopbackHostName(
+                    configuration.role(), configuration.address(), configuration.settings()));
+    if (configuration.role() == Role.GATEWAY
+        && configuration.credential() != null
+        && identity.getLoopbackScope().isEmpty()) {
+      identity.setGatewaySocket(AddressRules.readGatewaySocket(configuration.address()));
+    }
+    return identity.build();
   }
 
   private static void checkHeapSize(ServerConfiguration configuration) {
@@ -210,12 +224,21 @@ public final class ServerProcess {
   }
 
   private static void stopService(
-      Service service, EventLoop loop, NettyRuntime runtime, Duration timeout) {
+      Service service,
+      EventLoop loop,
+      NettyRuntime runtime,
+      Optional<AccessControl> accessControl,
+      Duration timeout) {
     LOGGER.info("stopping");
     try {
       Futures.invokeOn(loop, service::stop).get(timeout.toMillis(), TimeUnit.MILLISECONDS);
       // The JVM takes over 300 ms to exit, during which a request to it would get no response.
       runtime.stopListening();
+      if (service instanceof Gateway && accessControl.isPresent()) {
+        // A successor with this address on another machine cannot prove that this process exited.
+        Futures.invokeOn(loop, accessControl.get()::deregisterProcess)
+            .get(DEREGISTRATION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      }
       LOGGER.info("stopped");
     } catch (ExecutionException | InterruptedException | TimeoutException failure) {
       LOGGER.warn("exiting without a complete handover: {}", failure.toString());

@@ -24,13 +24,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /**
  * Takes the processes from the registry, and their policy versions from their heartbeats. A process
  * without a heartbeat may be paused, so it counts until its port refuses connections, another
- * process registers at its address, or it is declared lost. That also holds if another process has
- * taken its name.
+ * process binds that port, it deregisters, or it is declared lost. That also holds if another
+ * process has taken its name.
  */
 public final class NodePolicyEnforcers implements PolicyEnforcers {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
@@ -44,16 +45,18 @@ public final class NodePolicyEnforcers implements PolicyEnforcers {
   private final EventLoop loop;
   private final NodeIdentity identity;
   private final NodeRegistry registry;
+  private final long registrationId;
 
   public NodePolicyEnforcers(ProcessContext context, NodeIdentity identity) {
     this.context = context;
     this.identity = identity;
     loop = context.environment().getEventLoop();
     registry = new NodeRegistry(context.coordinationStore());
+    registrationId = context.environment().getRandom().nextLong();
   }
 
   @Override
-  public CompletableFuture<Void> registerProcess() {
+  public CompletableFuture<Long> registerProcess() {
     return context
         .coordinationStore()
         .read(DeploymentCheck.PATH)
@@ -65,13 +68,28 @@ public final class NodePolicyEnforcers implements PolicyEnforcers {
                     .orElse(0L))
         .thenCompose(
             deploymentId ->
-                registry.updateRecords(
-                    records -> {
-                      var recordSet = new NodeRecordSet(records);
-                      recordSet.registerEnforcer(identity, deploymentId);
-                      return completedFuture(recordSet.listRecords());
-                    }))
-        .thenRun(this::scheduleCleanup);
+                updateRecordSet(
+                        recordSet ->
+                            recordSet.registerEnforcer(identity, deploymentId, registrationId))
+                    .thenRun(this::scheduleCleanup)
+                    .thenApply(_ -> deploymentId));
+  }
+
+  @Override
+  public CompletableFuture<Void> deregisterProcess() {
+    return Futures.retry(
+        context.environment(),
+        Futures::isTransient,
+        () -> updateRecordSet(recordSet -> recordSet.deregisterEnforcer(identity, registrationId)));
+  }
+
+  private CompletableFuture<Void> updateRecordSet(Consumer<NodeRecordSet> update) {
+    return registry.updateRecords(
+        records -> {
+          var recordSet = new NodeRecordSet(records);
+          update.accept(recordSet);
+          return completedFuture(recordSet.listRecords());
+        });
   }
 
   /** Repeats while this process has a displaced predecessor or duplicate. */
@@ -105,7 +123,7 @@ public final class NodePolicyEnforcers implements PolicyEnforcers {
                 .toList(),
             MAX_CONCURRENT_PROBES,
             record ->
-                probeIsStopped(record.getIdentity())
+                probeIsStopped(record)
                     .thenAccept(
                         isStopped -> {
                           if (isStopped) {
@@ -178,7 +196,7 @@ public final class NodePolicyEnforcers implements PolicyEnforcers {
     if (record.getIsDeclaredLost() || record.getIsStopped() || node.getAddress().isEmpty()) {
       return completedFuture(true);
     }
-    return liveness.isComplete() ? probeIsStopped(node) : completedFuture(false);
+    return liveness.isComplete() ? probeIsStopped(record) : completedFuture(false);
   }
 
   /**
@@ -192,20 +210,31 @@ public final class NodePolicyEnforcers implements PolicyEnforcers {
         : node.getLoopbackScope().equals(identity.getLoopbackScope());
   }
 
-  private CompletableFuture<Boolean> probeIsStopped(NodeIdentity node) {
-    if (!canProbeAddress(node)) {
+  private CompletableFuture<Boolean> probeIsStopped(NodeRecord record) {
+    NodeIdentity node = record.getIdentity();
+    if (record.getIsAddressReassigned() || !canProbeAddress(node)) {
       return completedFuture(false);
     }
     Address address = Address.parse(node.getAddress());
-    return context
-        .transport()
-        .call(
+    CompletableFuture<Boolean> probe =
+        probeIsRefused(
             node.getRole() == NodeRole.COORDINATOR
                 ? CoordinatorSettings.getRpcAddress(address)
-                : address,
-            DataMethods.GET_CLUSTER_INFO,
-            Empty.getDefaultInstance(),
-            PROBE_TIMEOUT)
+                : address);
+    // The host name in the address may now resolve to another machine.
+    return node.hasGatewaySocket()
+        ? probe.thenCompose(
+            isRefused ->
+                isRefused
+                    ? probeIsRefused(Address.parse(node.getGatewaySocket().getBoundAddress()))
+                    : completedFuture(false))
+        : probe;
+  }
+
+  private CompletableFuture<Boolean> probeIsRefused(Address address) {
+    return context
+        .transport()
+        .call(address, DataMethods.GET_CLUSTER_INFO, Empty.getDefaultInstance(), PROBE_TIMEOUT)
         .handle(
             (_, failure) ->
                 failure != null && StoreException.getCode(failure) == ErrorCode.CONNECTION_REFUSED);

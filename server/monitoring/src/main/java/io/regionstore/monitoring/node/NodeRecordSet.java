@@ -30,7 +30,7 @@ final class NodeRecordSet {
       return node.getName();
     }
     String name = node.getName() + "@" + node.getAddress();
-    return node.getLoopbackHostName().isEmpty() ? name : name + "@" + node.getLoopbackHostName();
+    return getHostName(node).isEmpty() ? name : name + "@" + getHostName(node);
   }
 
   static List<NodeRecord> filterCurrentRecords(List<NodeRecord> records) {
@@ -38,29 +38,42 @@ final class NodeRecordSet {
   }
 
   /** Records that the starting process {@code identity} is about to read the policy. */
-  void registerEnforcer(NodeIdentity identity, long deploymentId) {
+  void registerEnforcer(NodeIdentity identity, long deploymentId, long registrationId) {
     boolean isNewIdentity = !findRecord(identity).getIsPolicyEnforcer();
     setCurrentRecord(
         findRecord(identity).toBuilder()
             .setIsPolicyEnforcer(true)
             .setDeploymentId(deploymentId)
+            .setRegistrationId(registrationId)
+            .clearIsAddressReassigned()
             .clearIsDeclaredLost()
             .clearIsStopped());
-    // The process binds its port before it registers, so that port's earlier owners have exited.
-    displacedRecordsByIdentity.keySet().removeIf(other -> hasSamePort(other, identity));
-    currentRecordsByName.replaceAll(
-        (_, record) ->
-            !record.getIdentity().equals(identity) && hasSamePort(record.getIdentity(), identity)
-                ? record.toBuilder().setIsStopped(true).build()
-                : record);
-    // The registry of a copy of the cluster names the original's processes.
-    displacedRecordsByIdentity
-        .values()
-        .removeIf(
-            record -> record.getDeploymentId() != 0 && record.getDeploymentId() != deploymentId);
+    for (NodeRecord record : listRecords()) {
+      NodeIdentity other = record.getIdentity();
+      if (other.equals(identity)) {
+        continue;
+      }
+      // The registry of a copy of the cluster names the original's processes.
+      boolean isOfOtherDeployment =
+          record.getDeploymentId() != 0 && record.getDeploymentId() != deploymentId;
+      // The process binds its port before it registers, so that port's earlier owners have exited.
+      if (isOfOtherDeployment || hasSamePort(other, identity)) {
+        markStopped(record);
+      } else if (hasSameGatewayAddress(other, identity)) {
+        putRecord(record.toBuilder().setIsAddressReassigned(true).build());
+      }
+    }
     if (isNewIdentity) {
       // A reboot changes the loopback scope, and no probe can reach the earlier scope.
       displacedRecordsByIdentity.keySet().removeIf(other -> isPredecessor(other, identity));
+    }
+  }
+
+  /** Has no effect if a successor with the same {@code identity} has registered. */
+  void deregisterEnforcer(NodeIdentity identity, long registrationId) {
+    NodeRecord record = findRecord(identity);
+    if (record.getIsPolicyEnforcer() && record.getRegistrationId() == registrationId) {
+      markStopped(record);
     }
   }
 
@@ -69,11 +82,15 @@ final class NodeRecordSet {
     NodeRecord record = findRecord(node);
     return record.getIsStopped()
         || (!record.hasIsPolicyEnforcer()
-            && listRecords().stream()
-                .filter(NodeRecord::getIsPolicyEnforcer)
-                .map(NodeRecord::getIdentity)
-                .anyMatch(
-                    successor -> hasSamePort(node, successor) || isPredecessor(node, successor)));
+            && listRecords().stream().anyMatch(successor -> isSupersededBy(node, successor)));
+  }
+
+  private static boolean isSupersededBy(NodeIdentity node, NodeRecord successor) {
+    NodeIdentity identity = successor.getIdentity();
+    // The first heartbeat of a successor suffices to replace the record of a deregistered gateway.
+    return hasSameGatewayAddress(node, identity)
+        || (successor.getIsPolicyEnforcer()
+            && (hasSamePort(node, identity) || isPredecessor(node, identity)));
   }
 
   /** The current process of a name stays current while it runs, so that the records are stable. */
@@ -125,6 +142,14 @@ final class NodeRecordSet {
     }
   }
 
+  private void markStopped(NodeRecord record) {
+    if (record.getIsDisplaced()) {
+      displacedRecordsByIdentity.remove(record.getIdentity());
+    } else {
+      putRecord(record.toBuilder().setIsStopped(true).build());
+    }
+  }
+
   private void putRecord(NodeRecord record) {
     if (record.getIsDisplaced()) {
       displacedRecordsByIdentity.put(record.getIdentity(), record);
@@ -145,10 +170,28 @@ final class NodeRecordSet {
    * too, only the name identifies the machine.
    */
   private static boolean hasSamePort(NodeIdentity other, NodeIdentity identity) {
+    if (other.hasGatewaySocket()) {
+      return hasSameBoundAddress(other, identity)
+          && other.getGatewaySocket().getScope().equals(identity.getGatewaySocket().getScope());
+    }
     return other.getAddress().equals(identity.getAddress())
         && (other.getLoopbackScope().isEmpty()
             ? identity.getLoopbackHostName().isEmpty() || other.getName().equals(identity.getName())
             : other.getLoopbackScope().equals(identity.getLoopbackScope()));
+  }
+
+  /** Whether connections to the gateway {@code other} may reach the machine of {@code identity}. */
+  private static boolean hasSameGatewayAddress(NodeIdentity other, NodeIdentity identity) {
+    return other.hasGatewaySocket()
+        && (other.getAddress().equals(identity.getAddress())
+            || hasSameBoundAddress(other, identity));
+  }
+
+  private static boolean hasSameBoundAddress(NodeIdentity other, NodeIdentity identity) {
+    return other
+        .getGatewaySocket()
+        .getBoundAddress()
+        .equals(identity.getGatewaySocket().getBoundAddress());
   }
 
   /** Whether {@code other} had the port of {@code identity}, or ran before its machine's boot. */
@@ -158,8 +201,14 @@ final class NodeRecordSet {
             && !identity.getLoopbackScope().isEmpty()
             && !getBootId(other).equals(getBootId(identity));
     return other.getName().equals(identity.getName())
-        && other.getLoopbackHostName().equals(identity.getLoopbackHostName())
+        && getHostName(other).equals(getHostName(identity))
         && (other.getAddress().equals(identity.getAddress()) || isOfEarlierBoot);
+  }
+
+  private static String getHostName(NodeIdentity identity) {
+    return identity.hasGatewaySocket()
+        ? identity.getGatewaySocket().getHostName()
+        : identity.getLoopbackHostName();
   }
 
   private static String getBootId(NodeIdentity identity) {

@@ -10,6 +10,7 @@ import io.regionstore.monitoring.history.ClusterHistory;
 import io.regionstore.monitoring.history.HistoryService;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.protocol.NodeMethods;
 import io.regionstore.rpc.Address;
@@ -20,6 +21,7 @@ import io.regionstore.runtime.Service;
 import io.regionstore.runtime.Settings;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Starts the parts of this package that a role runs. Each method runs on the event loop. */
@@ -27,8 +29,8 @@ public final class NodeServices {
   private NodeServices() {}
 
   /**
-   * Reports the status of {@code service} to the RPC addresses {@code receivers}, until the process
-   * exits.
+   * Reports the status of {@code service} to the RPC addresses {@code receivers} and to {@code
+   * forwarder}, until the process exits.
    */
   public static void startHeartbeats(
       EventLoop loop,
@@ -36,13 +38,17 @@ public final class NodeServices {
       NodeIdentity identity,
       Service service,
       Supplier<OptionalLong> policyVersion,
-      List<Address> receivers) {
+      List<Address> receivers,
+      Consumer<NodeHeartbeat> forwarder) {
     new HeartbeatSender(
             loop,
             identity,
             service,
             policyVersion,
-            heartbeat -> HeartbeatSender.broadcastHeartbeat(transport, receivers, heartbeat))
+            heartbeat -> {
+              HeartbeatSender.broadcastHeartbeat(transport, receivers, heartbeat);
+              forwarder.accept(heartbeat);
+            })
         .start();
   }
 

@@ -146,7 +146,8 @@ abstract class NodeClusterFixture {
         () -> OptionalLong.of(policyVersionsByName.getOrDefault(nodeName, 0L)),
         role == NodeRole.GATEWAY
             ? List.of(Simulation.getDefaultAddress("master-1"))
-            : NodeServices.listCoordinatorRpcAddresses(SETTINGS));
+            : NodeServices.listCoordinatorRpcAddresses(SETTINGS),
+        _ -> {});
   }
 
   void removeQuorum() {

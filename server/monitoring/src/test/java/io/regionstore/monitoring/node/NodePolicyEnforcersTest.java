@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.regionstore.coordination.CoordinationStore;
+import io.regionstore.coordination.DeploymentCheck;
+import io.regionstore.coordination.DeploymentRecord;
 import io.regionstore.coordination.ProcessContext;
+import io.regionstore.protocol.GatewaySocket;
 import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.protocol.NodeRecord;
 import io.regionstore.protocol.NodeRole;
@@ -27,6 +31,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NodePolicyEnforcersTest extends NodeClusterFixture {
+  private static final Address SHARED_ADDRESS = Simulation.getDefaultAddress("shared");
+
+  private record StartedGateway(SimulatedProcess process, NodePolicyEnforcers enforcers) {}
+
   @Test
   void namesRunningProcessWithOlderVersion() {
     NODE_NAMES.forEach(name -> policyVersionsByName.put(name, 2L));
@@ -173,12 +181,13 @@ class NodePolicyEnforcersTest extends NodeClusterFixture {
   @Test
   void ignoresProcessesOfOriginalInCopyOfCluster() {
     var original = new NodeRecordSet(List.of());
-    original.registerEnforcer(createIdentity("gateway-1", "original"), /* deploymentId= */ 1);
+    original.registerEnforcer(
+        createIdentity("gateway-1", "original"), /* deploymentId= */ 1, /* registrationId= */ 1);
     var copy = new NodeRecordSet(original.listRecords());
     NodeIdentity identity = createIdentity("gateway-1", "copy");
 
-    original.registerEnforcer(identity, /* deploymentId= */ 1);
-    copy.registerEnforcer(identity, /* deploymentId= */ 2);
+    original.registerEnforcer(identity, /* deploymentId= */ 1, /* registrationId= */ 2);
+    copy.registerEnforcer(identity, /* deploymentId= */ 2, /* registrationId= */ 2);
 
     assertThat(original.listRecords()).hasSize(2);
     assertThat(copy.listRecords()).extracting(NodeRecord::getIdentity).containsExactly(identity);
@@ -303,6 +312,148 @@ class NodePolicyEnforcersTest extends NodeClusterFixture {
         .isInstanceOf(AssertionError.class);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "gateway-1, 10.0.0.1, gateway-1@SHARED@a", "gateway-1, 10.0.0.2, gateway-1@SHARED@a",
+    "gateway-2, 10.0.0.1, gateway-1", "gateway-2, 10.0.0.2, gateway-1"
+  })
+  void waitsForGatewayWhoseAddressIsReusedOnAnotherMachine(
+      String secondName, String secondBoundHost, String expectedNamePattern) {
+    String expectedName = expectedNamePattern.replace("SHARED", SHARED_ADDRESS.toString());
+    // Every probe reaches the second machine, which refuses it.
+    closePorts("shared", "10.0.0.1", "10.0.0.2");
+    startGateway("first", createSocketIdentity("gateway-1", "10.0.0.1", "a", "1 net"))
+        .process()
+        .pause();
+    startGateway("second", createSocketIdentity(secondName, secondBoundHost, "b", "2 net"));
+    runForSeconds(15);
+
+    assertThatThrownBy(() -> awaitVersion(1)).hasMessageContaining("[" + expectedName + "]");
+
+    await(admin.declareNodeLost(expectedName));
+    assertThatNoException().isThrownBy(() -> awaitVersion(1));
+  }
+
+  @Test
+  void waitsForGatewayWhoseHostNameResolvesToClosedPortOfAnotherMachine() {
+    closePorts("shared");
+    SimulatedProcess gateway =
+        startGateway("10.0.0.1", createSocketIdentity("gateway-1", "10.0.0.1", "a", "1 net"))
+            .process();
+    gateway.pause();
+    runForSeconds(5);
+
+    assertThatThrownBy(() -> awaitVersion(1)).hasMessageContaining("[gateway-1]");
+
+    gateway.kill();
+    assertThatNoException().isThrownBy(() -> awaitVersion(1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "gateway-1, 10.0.0.1, 1 net", "gateway-2, 10.0.0.1, 1 net",
+    "gateway-1, 10.0.0.1, 2 net", "gateway-1, 10.0.0.2, 1 other-net"
+  })
+  void ignoresKilledGatewayAfterRestartOnItsHost(String name, String boundHost, String scope) {
+    simulation.startProcess("shared");
+    startGateway("first", createSocketIdentity("gateway-1", "10.0.0.1", "a", "1 net"))
+        .process()
+        .kill();
+    startGateway("second", createSocketIdentity(name, boundHost, "a", scope));
+    runForSeconds(10);
+
+    assertThatNoException().isThrownBy(() -> awaitVersion(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gateway-1", "gateway-2"})
+  void ignoresDeregisteredGatewayWhoseAddressIsReusedOnAnotherMachine(String secondName) {
+    simulation.startProcess("shared");
+    StartedGateway first =
+        startGateway("first", createSocketIdentity("gateway-1", "10.0.0.1", "a", "1 net"));
+    await(first.enforcers().deregisterProcess());
+    first.process().kill();
+    startGateway("second", createSocketIdentity(secondName, "10.0.0.1", "b", "2 net"));
+    runForSeconds(10);
+
+    assertThatNoException().isThrownBy(() -> awaitVersion(1));
+  }
+
+  @Test
+  void waitsForSuccessorThatRegistersBeforeDeregistrationOfItsPredecessor() {
+    simulation.startProcess("shared");
+    NodeIdentity identity = createSocketIdentity("gateway-1", "10.0.0.1", "a", "1 net");
+    StartedGateway first = startGateway("first", identity);
+    startGateway("second", identity).process().pause();
+
+    await(first.enforcers().deregisterProcess());
+    first.process().kill();
+    runForSeconds(10);
+
+    assertThatThrownBy(() -> awaitVersion(1)).hasMessageContaining("[gateway-1]");
+  }
+
+  @Test
+  void ignoresProcessOfOriginalThatCopyOfClusterLacks() {
+    NODE_NAMES.forEach(name -> policyVersionsByName.put(name, 1L));
+    ProcessContext context = simulation.startProcess("gateway-1").getContext();
+    CoordinationStore store = context.coordinationStore();
+    DeploymentRecord.Builder deployment = DeploymentRecord.newBuilder();
+    await(store.create(DeploymentCheck.PATH, deployment.setDeploymentId(1).build().toByteArray()));
+    registerIdentity(context, createIdentity("gateway-1", "gateway-1"));
+    assertThatThrownBy(() -> awaitVersion(1)).hasMessageContaining("[gateway-1]");
+
+    await(
+        store.compareAndSet(
+            DeploymentCheck.PATH,
+            /* expectedVersion= */ 0,
+            deployment.setDeploymentId(2).build().toByteArray()));
+    startRegisteredGateway("gateway-2", "gateway-2");
+    policyVersionsByName.put("gateway-2", 1L);
+
+    assertThatNoException().isThrownBy(() -> awaitVersion(1));
+  }
+
+  /** The master cannot tell that its probe has reached another machine than the gateway's. */
+  @Test
+  @Tag("expected-failure")
+  void waitsForGatewayWhosePrivateAddressIsClosedPortOfAnotherMachine() {
+    closePorts("shared", "10.0.0.1");
+    startGateway("first", createSocketIdentity("gateway-1", "10.0.0.1", "a", "1 net"))
+        .process()
+        .pause();
+    runForSeconds(5);
+
+    Throwable failure = catchThrowable(() -> awaitVersion(1));
+
+    assertThatThrownBy(() -> assertThat(failure).hasMessageContaining("[gateway-1]"))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private void closePorts(String... hosts) {
+    for (String host : hosts) {
+      simulation.startProcess(host).kill();
+    }
+  }
+
+  private static NodeIdentity createSocketIdentity(
+      String serverName, String boundHost, String hostName, String scope) {
+    return createIdentity(serverName, "shared").toBuilder()
+        .setGatewaySocket(
+            GatewaySocket.newBuilder()
+                .setBoundAddress(Simulation.getDefaultAddress(boundHost).toString())
+                .setHostName(hostName)
+                .setScope(scope))
+        .build();
+  }
+
+  /** The gateway reports version 1, and then runs for long enough to be recorded as live. */
+  private StartedGateway startGateway(String processName, NodeIdentity identity) {
+    StartedGateway gateway = startEnforcer(processName, identity);
+    runForSeconds(2);
+    return gateway;
+  }
+
   private static NodeIdentity createIdentity(String serverName, String nodeName) {
     return NodeIdentity.newBuilder()
         .setName(serverName)
@@ -329,28 +480,34 @@ class NodePolicyEnforcersTest extends NodeClusterFixture {
 
   /** Starts a process with the name and address of gateway-1. All processes enforce version 1. */
   private SimulatedProcess startLoopbackGateway(String processName, String hostName, String scope) {
-    NODE_NAMES.forEach(name -> policyVersionsByName.put(name, 1L));
     NodeIdentity identity =
         createIdentity("gateway-1", "gateway-1").toBuilder()
             .setLoopbackHostName(hostName)
             .setLoopbackScope(scope)
             .build();
+    return startEnforcer(processName, identity).process();
+  }
+
+  private StartedGateway startEnforcer(String processName, NodeIdentity identity) {
+    NODE_NAMES.forEach(name -> policyVersionsByName.put(name, 1L));
     SimulatedProcess process = simulation.startProcess(processName);
     ProcessContext context = process.getContext();
-    registerIdentity(context, identity);
+    NodePolicyEnforcers enforcers = registerIdentity(context, identity);
     NodeServices.startHeartbeats(
         context.environment().getEventLoop(),
         context.transport(),
         identity,
         new IdleService(),
         () -> OptionalLong.of(1),
-        List.of(Simulation.getDefaultAddress("master-1")));
-    return process;
+        List.of(Simulation.getDefaultAddress("master-1")),
+        _ -> {});
+    return new StartedGateway(process, enforcers);
   }
 
-  private void registerIdentity(ProcessContext context, NodeIdentity identity) {
+  private NodePolicyEnforcers registerIdentity(ProcessContext context, NodeIdentity identity) {
     var enforcers = new NodePolicyEnforcers(context, identity);
     await(Futures.retry(context.environment(), Futures::isTransient, enforcers::registerProcess));
+    return enforcers;
   }
 
   private void registerProcess(String processName, NodeIdentity identity) {
