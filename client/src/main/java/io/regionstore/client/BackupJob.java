@@ -147,7 +147,7 @@ abstract class BackupJob<R> implements AdminCall<R> {
         copiedBytes);
   }
 
-  private void checkNotCancelled() {
+  final void checkNotCancelled() {
     if (firstFailure != null || result.isDone()) {
       throw new CancellationException("the operation has failed");
     }

@@ -176,6 +176,7 @@ final class BackupRestore extends BackupJob<BackupInfo> {
     }
 
     CompletableFuture<Void> sendPhysicalFile() {
+      checkNotCancelled();
       BackupFile lastFile = files.get(files.size() - 1);
       CreateRestoreFileRequest request =
           CreateRestoreFileRequest.newBuilder()

@@ -79,6 +79,27 @@ class BackupFaultTest extends BackupFixture {
   }
 
   @Test
+  void cancelledRestoreStopsWaitingForAnUpload() {
+    createBackup();
+    int restoreCount = 4 * script.cluster.getNodes(Node.Role.REGION_SERVER).size();
+    for (int index = 0; index < restoreCount; index++) {
+      var _ = script.admin.restoreBackup(directory, RESTORED + index, SLOW.withParallelism(4));
+    }
+    script.simulation.runFor(Duration.ofSeconds(5));
+    CompletableFuture<BackupInfo> restore = script.admin.restoreBackup(directory, RESTORED, SLOW);
+    script.simulation.runFor(Duration.ofSeconds(5));
+    NetworkRule creations = script.countRequests(BackupMethods.CREATE_RESTORE_FILE);
+    script.simulation.runFor(Duration.ofSeconds(5));
+
+    restore.cancel(true);
+    script.simulation.runFor(Duration.ofSeconds(2));
+    int creationCount = creations.getMatchCount();
+    script.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(creations.getMatchCount()).isPositive().isEqualTo(creationCount);
+  }
+
+  @Test
   void restoreFailsAfterItsLeaseHasExpired() {
     CompletableFuture<BackupInfo> restore = startPartialRestore();
     process.pause();
