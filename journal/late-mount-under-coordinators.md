@@ -14,6 +14,7 @@ A coordinator also never retires data whose cluster id differs from that in `gen
 
 **A mount between a check and its write** remained. With `strace` delaying the first system call after the check, all three real disks got the wrong `generations`, and no coordinator became ready again.
 `DurableFiles.replaceFile` now checks again before its rename, also for the copy of the rights. After a later mount, the rename does not find its temporary file.
+An independent model tester showed the exception, with a delayed rename: a stale temporary file on the mounted disk replaces `generations`, so that disk counts as corrupt. That window is not closed.
 That costs two more `stat` calls at most per replacement, and can leave a `.tmp` file on the mounted disk. The same script now reads 1,000 of 1,000 rows, and `LateMountTest.changesNoDiskThatIsMountedBetweenCheckAndWrite` failed without the check.
 
 **What remains.** A mount at that moment can still misdirect one write in `zookeeper`, whose files ZooKeeper opens by path. That is at worst one corrupt disk, which the fault model covers.

@@ -53,7 +53,8 @@ public final class DurableFiles {
   /**
    * As {@link #replaceFile(Path, byte[], FileAttribute...)}, but keeps {@code file} of a directory
    * that a mount puts at its path. {@code directoryCheck} detects a mount that precedes the
-   * temporary file, and after a later one the rename does not find that file.
+   * temporary file, and after a later one the rename does not find that file, unless a crash has
+   * left one there.
    */
   public static void replaceFile(
       Path file, byte[] content, DirectoryCheck directoryCheck, FileAttribute<?>... attributes)
