@@ -8,9 +8,13 @@ Reads of the waiting row had a similar effect: their held responses filled the s
 **Fix.** A request that waits for a log without space passes its reservation on after 0.5 s (`RowReservation.suspendRequest`). Until it ends, the process rejects writes of large rows with `disk_full`, which bounds the retained memory.
 A read of an entry that waits for space is rejected retryably, and is not held.
 
+A second tester found two gaps in that rule. Responses that were held just before the disks filled stayed, and still stopped every read of the shard.
+And the rejection was `UNAVAILABLE` for the whole call, so the client took the server for unreachable, and its gets of other rows waited for up to 30 s.
+Now a held response is dropped once its log is out of space, and the rejection is `disk_full`, for each row or page.
+
 **Rejected.** Releasing every reservation before the wait for the log: each shard could then retain a full row with its log entry. A second budget for writes: a read of the waiting row would still hold the first.
 
 **Cost.** A client that reads a waiting row repeats its call until the write is durable.
 
-**Tests.** Both cases of `FullFileServersTest.servesLargeRowWhileLargeWriteHasNoSpace` failed without the fix, and the second without its rule for reads. The tester's script passes.
+**Tests.** Both cases of `FullFileServersTest.servesLargeRowWhileLargeWriteHasNoSpace` failed without the fix, and the second without its rule for reads. So did `servesReadsAfterResponsesWereHeldWhenTheDisksFilled` and `rejectsOnlyTheWaitingRowOfAGet`. The testers' scripts pass.
 The test's first versions passed without the fix: a large put is staged before it reserves memory, an unbounded wait outlasted the stall, and one client's gets share a request.

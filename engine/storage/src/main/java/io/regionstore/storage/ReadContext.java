@@ -17,6 +17,9 @@ public interface ReadContext {
   /** Returns the highest LSN among the memtable entries that were consulted, or 0. */
   long getNewestLsn();
 
+  /** Returns to an earlier {@link #getNewestLsn}. The caller discards what it has read since. */
+  void restoreNewestLsn(long lsn);
+
   /** Returns the number of rows in the scan page that was read last. */
   int getPageRowCount();
 

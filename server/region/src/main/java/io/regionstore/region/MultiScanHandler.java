@@ -51,8 +51,12 @@ final class MultiScanHandler {
         request.getScansCount() > DataMethods.MAX_SMALL_ROW_COUNT
             || request.getSelection().hasFilter(),
         request::getSerializedSize,
-        rejection -> MultiScanResponse.newBuilder().addRejections(rejection).build(),
+        MultiScanHandler::rejectScans,
         new ReadStep(request, host.log().awaitReadBarrier()));
+  }
+
+  private static MultiScanResponse rejectScans(Rejection rejection) {
+    return MultiScanResponse.newBuilder().addRejections(rejection).build();
   }
 
   private final class ReadStep implements RequestRunner.Step<MultiScanResponse> {
@@ -76,7 +80,10 @@ final class MultiScanHandler {
       return rejectedCount == response.getPagesCount()
           ? router.rejectRequest(response, response.getRejectionsList())
           : readHandler.holdResponse(
-              response, readHandler.extendBarrier(barrier, request.getTableId()), context);
+              response,
+              readHandler.extendBarrier(barrier, request.getTableId()),
+              context,
+              MultiScanHandler::rejectScans);
     }
 
     private MultiScanResponse readPages(ReadContext context) {

@@ -12,6 +12,7 @@ import io.regionstore.protocol.ScanResponse;
 import io.regionstore.protocol.SlowRequest;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.ReadContext;
@@ -21,6 +22,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves gets and scans.
@@ -58,12 +62,16 @@ final class ReadHandler {
         host.statistics().startTrace(SlowRequest.Kind.GET, request.getTableId(), firstKey),
         request.getKeysCount() > DataMethods.MAX_SMALL_ROW_COUNT,
         request::getSerializedSize,
-        rejection -> GetResponse.newBuilder().addRejections(rejection).build(),
+        ReadHandler::rejectGet,
         context -> {
           GetResponse response = readRows(request, keyCount, context);
           return isOnlyOpening(response)
               ? router.rejectRequest(response, response.getRejectionsList())
-              : holdResponse(response, extendBarrier(barrier, request.getTableId()), context);
+              : holdResponse(
+                  response,
+                  extendBarrier(barrier, request.getTableId()),
+                  context,
+                  ReadHandler::rejectGet);
         });
   }
 
@@ -74,12 +82,16 @@ final class ReadHandler {
             .startTrace(SlowRequest.Kind.SCAN, request.getTableId(), getFirstBound(request)),
         isBulkScan(request),
         request::getSerializedSize,
-        rejection -> ScanResponse.newBuilder().setRejection(rejection).build(),
+        ReadHandler::rejectScan,
         context -> {
           ScanResponse page = readPage(request, context);
           return page.hasRejection()
               ? router.rejectRequest(page, List.of(page.getRejection()))
-              : holdResponse(page, extendBarrier(barrier, request.getTableId()), context);
+              : holdResponse(
+                  page,
+                  extendBarrier(barrier, request.getTableId()),
+                  context,
+                  ReadHandler::rejectScan);
         });
   }
 
@@ -104,14 +116,20 @@ final class ReadHandler {
         rejections.add(index, Rejections.RANGE_LOCKED);
       } else {
         try {
+          long previousLsn = context.getNewestLsn();
           cells =
               UnsafeByteOperations.unsafeWrap(
                   region
                       .getStore()
                       .readRow(
                           key, request.getSelection(), routes.getSchema(), nowMicros, context));
-          region.getLoad().recordOperation(key, 0, key.length);
-          host.statistics().recordRowRead(request.getTableId(), key);
+          if (discardReadIfItAwaitsSpace(context, previousLsn)) {
+            cells = ByteString.EMPTY;
+            rejections.add(index, Rejections.createOverloaded(OverloadCause.DISK_FULL));
+          } else {
+            region.getLoad().recordOperation(key, 0, key.length);
+            host.statistics().recordRowRead(request.getTableId(), key);
+          }
         } catch (WouldBlockException blocked) {
           loads.add(blocked.awaitReady());
           if (context.isAtLoadLimit()) {
@@ -151,6 +169,7 @@ final class ReadHandler {
               : createOverloadRejection();
       return ScanResponse.newBuilder().setRejection(rejection).build();
     }
+    long previousLsn = context.getNewestLsn();
     ScanResponse page =
         region
             .getStore()
@@ -161,6 +180,9 @@ final class ReadHandler {
                 context);
     if (region.getRangeLocks().rejectsPage(request, page)) {
       return ScanResponse.newBuilder().setRejection(Rejections.RANGE_LOCKED).build();
+    }
+    if (discardReadIfItAwaitsSpace(context, previousLsn)) {
+      return rejectScan(Rejections.createOverloaded(OverloadCause.DISK_FULL));
     }
     region.getLoad().recordScanPage(firstBound, context.getPageRowCount());
     host.statistics().recordScanPage(request.getTableId(), page, context.getPageRowCount());
@@ -202,26 +224,68 @@ final class ReadHandler {
         : arrivalBarrier;
   }
 
+  /** {@code createRejection} replaces a response that would wait for disk space. */
   <T extends MessageLite> CompletableFuture<T> holdResponse(
-      T response, CompletableFuture<Void> barrier, ReadContext context) {
-    // The wait has no bound, and held responses would exclude the reads of other rows.
-    if (host.log().isOutOfSpace() && !host.log().awaitDurable(context.getNewestLsn()).isDone()) {
-      return Futures.fail(ErrorCode.UNAVAILABLE, OverloadCause.DISK_FULL.getMessage());
+      T response,
+      CompletableFuture<Void> barrier,
+      ReadContext context,
+      Function<Rejection, T> createRejection) {
+    var held = new HeldResponse<>(response);
+    long lsn = context.getNewestLsn();
+    Futures.handleOutcome(
+        barrier.thenCompose(_ -> host.log().awaitDurable(lsn)),
+        _ -> held.sendResponse(UnaryOperator.identity()),
+        _ ->
+            held.sendResponse(
+                _ -> {
+                  throw new StoreException(
+                      ErrorCode.UNAVAILABLE, "the server was fenced during the read");
+                }));
+    if (!held.result.isDone() && !host.log().awaitDurable(lsn).isDone()) {
+      scheduleSpaceCheck(held, lsn, createRejection);
     }
+    return held.result;
+  }
 
-    long sizeBytes = BYTES_PER_HELD_RESPONSE + response.getSerializedSize();
-    heldBytes += sizeBytes;
-    return barrier
-        .thenCompose(_ -> host.log().awaitDurable(context.getNewestLsn()))
-        .handle(
-            (_, failure) -> {
-              heldBytes -= sizeBytes;
-              if (failure != null) {
-                throw new StoreException(
-                    ErrorCode.UNAVAILABLE, "the server was fenced during the read");
-              }
-              return response;
-            });
+  private <T extends MessageLite> void scheduleSpaceCheck(
+      HeldResponse<T> held, long lsn, Function<Rejection, T> createRejection) {
+    EventLoop.ScheduledTask check =
+        host.environment()
+            .getEventLoop()
+            .schedule(
+                RequestRunner.SPACE_CHECK_INTERVAL,
+                () -> {
+                  if (awaitsSpace(lsn)) {
+                    held.sendResponse(
+                        _ ->
+                            createRejection.apply(
+                                Rejections.createOverloaded(OverloadCause.DISK_FULL)));
+                  } else {
+                    scheduleSpaceCheck(held, lsn, createRejection);
+                  }
+                });
+    var _ = held.result.whenComplete((_, _) -> check.cancel());
+  }
+
+  /** That wait has no bound, and held responses would exclude the reads of other rows. */
+  private boolean discardReadIfItAwaitsSpace(ReadContext context, long previousLsn) {
+    if (context.getNewestLsn() == previousLsn || !awaitsSpace(context.getNewestLsn())) {
+      return false;
+    }
+    context.restoreNewestLsn(previousLsn);
+    return true;
+  }
+
+  private boolean awaitsSpace(long lsn) {
+    return host.log().isOutOfSpace() && !host.log().awaitDurable(lsn).isDone();
+  }
+
+  private static GetResponse rejectGet(Rejection rejection) {
+    return GetResponse.newBuilder().addRejections(rejection).build();
+  }
+
+  private static ScanResponse rejectScan(Rejection rejection) {
+    return ScanResponse.newBuilder().setRejection(rejection).build();
   }
 
   private static boolean isOnlyOpening(GetResponse response) {
@@ -236,5 +300,29 @@ final class ReadHandler {
 
   private static Rejection createOverloadRejection() {
     return Rejections.createOverloaded(OverloadCause.PENDING_READS);
+  }
+
+  /** Counts in {@link #heldBytes}, and retains its response, until the first outcome. */
+  private final class HeldResponse<T extends MessageLite> {
+    final CompletableFuture<T> result = new CompletableFuture<>();
+    private final long sizeBytes;
+    private @Nullable T response;
+
+    HeldResponse(T response) {
+      this.response = response;
+      sizeBytes = BYTES_PER_HELD_RESPONSE + response.getSerializedSize();
+      heldBytes += sizeBytes;
+    }
+
+    void sendResponse(UnaryOperator<T> transform) {
+      T current = response;
+      if (current != null) {
+        response = null;
+        heldBytes -= sizeBytes;
+        Futures.forward(
+            Futures.invoke(() -> CompletableFuture.completedFuture(transform.apply(current))),
+            result);
+      }
+    }
   }
 }

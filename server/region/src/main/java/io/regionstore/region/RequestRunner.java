@@ -31,7 +31,8 @@ final class RequestRunner {
   /** Each client gets a new random priority this often, so that none starves. */
   private static final long PRIORITY_PERIOD_MICROS = 4_000_000;
 
-  private static final Duration SPACE_CHECK_INTERVAL = Duration.ofMillis(500);
+  /** How often a response that waits for the log checks whether the log is out of space. */
+  static final Duration SPACE_CHECK_INTERVAL = Duration.ofMillis(500);
 
   /** The work of a request within one task of the event loop. */
   interface Step<T> {

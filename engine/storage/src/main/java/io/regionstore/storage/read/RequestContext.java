@@ -45,6 +45,11 @@ public final class RequestContext implements ReadContext {
   }
 
   @Override
+  public void restoreNewestLsn(long lsn) {
+    newestLsn = lsn;
+  }
+
+  @Override
   public int getPageRowCount() {
     return pageRowCount;
   }

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.regionstore.client.AsyncTable;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.RowUpdate;
@@ -13,7 +14,12 @@ import io.regionstore.client.Scan;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.client.UndoMode;
 import io.regionstore.fileservice.FileServiceSettings;
+import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.GetRequest;
+import io.regionstore.protocol.GetResponse;
+import io.regionstore.protocol.Rejection;
 import io.regionstore.region.RegionSettings;
+import io.regionstore.simulation.NetworkRule;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -158,6 +164,68 @@ class FullFileServersTest {
     script.await(write);
     waitingReads.forEach(script::await);
     script.put("later", flushedValue);
+  }
+
+  @Test
+  void rejectsOnlyTheWaitingRowOfAGet() {
+    Node owner = script.findOwner("first");
+    GetRequest request =
+        GetRequest.newBuilder()
+            .setTableId(script.getTableId())
+            .setSchemaVersion(script.getSchema().getVersion())
+            .addKeys(ByteString.copyFromUtf8("waiting"))
+            .addKeys(ByteString.copyFromUtf8("first"))
+            .build();
+    CompletableFuture<?> write = startWaitingAppend();
+    runWithoutFreeSpace(Duration.ofSeconds(3));
+
+    GetResponse response = script.await(script.callServer(owner, DataMethods.GET, request));
+
+    assertThat(write).isNotDone();
+    assertThat(response.getRejectionsList()).hasSize(1);
+    assertThat(response.getRejections(0).getReason()).isEqualTo(Rejection.Reason.OVERLOADED);
+    assertThat(response.getRejections(0).getRowIndexesList()).containsExactly(0);
+    assertThat(response.getRowsList()).extracting(ByteString::isEmpty).containsExactly(true, false);
+  }
+
+  @Test
+  void servesReadsAfterResponsesWereHeldWhenTheDisksFilled() {
+    script.put("waiting", createValue(7));
+    List<AsyncTable> tables =
+        Stream.generate(() -> script.openTableWithLocationOf("first")).limit(100).toList();
+    NetworkRule delay =
+        script
+            .simulation
+            .getNetwork()
+            .delayMessages(
+                message ->
+                    script.cluster.getNodes(Node.Role.FILE_SERVER).stream()
+                        .anyMatch(node -> node.getAddress().equals(message.destination())),
+                Duration.ofMillis(200));
+    CompletableFuture<?> write = startWaitingAppend();
+    script.simulation.runFor(Duration.ofMillis(50));
+    var waitingReads = tables.stream().map(table -> table.get("waiting")).toList();
+    script.simulation.runFor(Duration.ofMillis(50));
+    delay.remove();
+    runWithoutFreeSpace(Duration.ofSeconds(3));
+
+    assertThat(script.simulation.await(script.table.get("first"), Duration.ofSeconds(2)))
+        .isPresent();
+    assertThat(waitingReads).noneMatch(CompletableFuture::isDone);
+    setFreeBytes(1 << 30);
+    script.await(write);
+    waitingReads.forEach(script::await);
+  }
+
+  /** Fills the disks, and appends a cell to the row "waiting" whose log entry does not fit. */
+  private CompletableFuture<?> startWaitingAppend() {
+    for (Node node : script.cluster.getNodes(Node.Role.FILE_SERVER)) {
+      node.getDisk().deleteFile("reserve");
+    }
+    setFreeBytes(0);
+    return script.table.update(
+        RowUpdate.create("waiting")
+            .withAppend(FAMILY, new byte[] {1}, createValue().getBytes(UTF_8)));
   }
 
   @ParameterizedTest
