@@ -78,12 +78,18 @@ class GatewayRevocationTest {
 
     cluster.executeAs("admin", "security revoke revoked").expectSuccess();
 
+    // A call whose attempt is outstanding at the revocation must report an unknown outcome.
+    String denial = "PERMISSION_DENIED: permission denied";
     for (Future<?> call : calls) {
       assertThat(call)
           .failsWithin(TIMEOUT)
           .withThrowableThat()
-          .withMessageContaining("PERMISSION_DENIED");
+          .withMessageMatching(
+              ".*(%s|DEADLINE_EXCEEDED: the outcome is unknown: permission denied).*"
+                  .formatted(denial));
     }
+    assertThat(calls)
+        .anySatisfy(call -> assertThat(call.exceptionNow()).hasMessageContaining(denial));
   }
 
   private static MutateRowRequest createWrite() {
