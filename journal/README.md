@@ -239,6 +239,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [On nearly full disks, a region server's restart stopped the reads of all its tables](restart-on-full-disks-stops-reads.md)
 - [After a downtime, a restarted region server rejects increments of later counters](restarted-server-rejects-increments.md)
 - [A restore failed in an outage that was shorter than its timeout](restore-fails-within-its-timeout.md)
+- [A restore loses live cells that its source table keeps](restore-loses-cells-that-source-keeps.md)
 - [A restore returns expired cells if the clocks are, or were, behind](restore-misdates-rule-change.md)
 - [A restore moves or overflows the timestamps of other tables](restore-moves-timestamps-of-other-tables.md)
 - [A counter that was written during a clock jump is not erased](result-from-clock-jump-is-not-erased.md)

@@ -19,7 +19,7 @@ That was chosen over the loss of live cells. `ClockHistoryTest.clocksThatFallBeh
 In [200,000 seeded histories with one error](prompt-restore-returns-expired-cells.md#cost), a time that was too late had risen after its restore in 58 before the fix, and in none after it.
 
 A downtime between the correction and the restore still removes the bound. Ignoring it would return expired cells although the clocks were correct at both the backup and the restore.
-`restartBetweenCorrectionAndRestoreExpiresNoCell` is expected to fail.
+`restartBetweenCorrectionAndRestoreExpiresNoCell` was expected to fail, until [a later fix](restore-loses-cells-that-source-keeps.md) accepted that cost.
 
 ## Tests
 

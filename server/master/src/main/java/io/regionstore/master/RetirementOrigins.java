@@ -26,7 +26,7 @@ final class RetirementOrigins {
     long downtimeMicros = suspendMicros + (includesDowntime ? stepMicros : 0);
     // A downtime can also hide the correction of clocks that were behind. Assuming so would expire
     // cells that the restored table has shown.
-    if (origin.getIsRestored() && isAheadWithinPendingSteps(rules)) {
+    if (origin.getIsRestored() && isAhead(origin)) {
       downtimeMicros = Math.min(0, downtimeMicros);
     }
     long jumpMicros = includesDowntime ? 0 : stepMicros;
@@ -34,6 +34,8 @@ final class RetirementOrigins {
         .setStepSumMicros(origin.getStepSumMicros() + jumpMicros + downtimeMicros)
         .setJumpSumMicros(origin.getJumpSumMicros() + jumpMicros)
         .setHasStepBack(origin.getHasStepBack() || stepMicros < 0)
+        .setDowntimeStepBackSumMicros(
+            origin.getDowntimeStepBackSumMicros() + Math.min(0, stepMicros - jumpMicros))
         .setMaxDowntimeMicros(Math.max(origin.getMaxDowntimeMicros(), downtimeMicros))
         .build();
   }
@@ -41,6 +43,15 @@ final class RetirementOrigins {
   /** Returns whether the time of {@code origin} was ahead, unless the clocks are behind now. */
   static boolean isAhead(RetirementOrigin origin) {
     return computeUpperBoundMicros(origin) < origin.getTimeMicros();
+  }
+
+  /**
+   * Returns whether a step back that no jump has reverted may have corrected the time of {@code
+   * origin}. Unlike {@link #isAhead}, it holds even if a downtime can explain that step.
+   */
+  static boolean mayBeAhead(RetirementOrigin origin) {
+    long sumMicros = origin.getJumpSumMicros() + origin.getDowntimeStepBackSumMicros();
+    return origin.getDowntimeStepBackSumMicros() < 0 ? sumMicros < 0 : isStepBack(sumMicros);
   }
 
   /** Returns whether jumps have measured an error that the steps before the retirement contain. */

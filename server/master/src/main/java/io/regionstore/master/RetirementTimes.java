@@ -112,17 +112,30 @@ record RetirementTimes(
         imported.setOrigin(source.getOrigin().toBuilder().setIsRestored(true));
       }
       if (followsSourceTime(rules, source)) {
-        return reviseTime(source.toBuilder().setOrigin(imported.getOrigin()).build());
+        return copySourceTime(source);
       }
       if (RetirementOrigins.wasBehindAtBackup(rules.getOrigin(), source.getOrigin())) {
         imported.setRetiredAtMicros(
             Math.max(rules.getRetiredAtMicros(), computeExportTimeMicros(source, jumpMicros)));
       }
     }
-    return reviseTime(
-        isLater(imported.getRetiredAtMicros() + jumpMicros, times.nowMicros())
-            ? correctFutureTime(imported.build())
-            : imported.build());
+    RetiredRules revised =
+        reviseTime(
+            isLater(imported.getRetiredAtMicros() + jumpMicros, times.nowMicros())
+                ? correctFutureTime(imported.build())
+                : imported.build());
+    // The backup may have missed a correction, so it expires no cell that the source keeps.
+    return source != null
+            && RetirementOrigins.mayBeAhead(source.getOrigin())
+            && source.getRetiredAtMicros() < revised.getRetiredAtMicros()
+        ? copySourceTime(source)
+        : revised;
+  }
+
+  private RetiredRules copySourceTime(RetiredRules source) {
+    RetiredRules copy =
+        source.toBuilder().setOrigin(source.getOrigin().toBuilder().setIsRestored(true)).build();
+    return copy.hasMinRetiredAtMicros() ? reviseTime(copy) : copy;
   }
 
   /** A retirement that follows its restore is wrong, so another time follows the jumps instead. */

@@ -289,6 +289,31 @@ class ClockHistoryTest {
   }
 
   @Test
+  void restoredTimeIsNotLaterThanBothTrueTimeAndSourceTime() {
+    runHistories(
+        history -> {
+          history.restartWithError(history.chooseDurationMicros());
+          history.retireRule();
+          history.runDowntimes();
+          TableSchema backup = history.createBackup();
+          if (history.random.nextBoolean()) {
+            history.restartWithError(0);
+          } else {
+            history.setError(0);
+          }
+          history.runDowntimes();
+          history.advanceTime(history.random.nextLong(2 * DELAY_MICROS));
+          long sourceErrorMicros =
+              history.schema.getRetiredRules(0).getRetiredAtMicros()
+                  - history.trueRetirementTimesMicros.getFirst();
+          history.restoreBackup(backup);
+          history.runDowntimes();
+          assertThat(history.finalizeRetirementErrors().getFirst())
+              .isLessThanOrEqualTo(Math.max(0, sourceErrorMicros));
+        });
+  }
+
+  @Test
   void restoreFollowsLaterCorrectionOfClocksThatWereBehindAtBackup() {
     runHistories(
         history -> {
@@ -346,14 +371,10 @@ class ClockHistoryTest {
           if (!isRestoredDuringError) {
             history.restoreBackup(backup);
           }
-          // The steps of noDowntimeOrBackupAfterRestoreRevertsCorrection, so the cells are kept.
-          boolean isAmbiguous =
-              isProvisional
-                  && stepBackMicros <= downtimeMicros
-                  && isRestoredDuringError
-                  && isCorrectedWhileDown;
+          // A correction and a plain downtime have the same steps, so the cells are kept.
+          boolean isAmbiguous = isProvisional && isCorrectedWhileDown;
           assertThat(history.finalizeRetirementErrors())
-              .containsExactly(isAmbiguous ? -stepBackMicros : 0L);
+              .containsExactly(isAmbiguous ? -Math.min(stepBackMicros, downtimeMicros) : 0L);
         });
   }
 

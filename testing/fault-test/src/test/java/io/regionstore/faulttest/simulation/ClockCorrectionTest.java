@@ -785,13 +785,15 @@ class ClockCorrectionTest {
     assertRestoredValues(restoreAndScan(directory), /* hasSourceTime= */ !purgesTable);
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(ints = {0, 7})
   @Tag("expected-failure")
   void restoreOfPurgedTableReturnsNoExpiredCellIfRuleChangeIsStillInFuture(
-      @TempDir Path directory) {
+      int delayMinutes, @TempDir Path directory) {
     createBackupWithFutureRuleChange(directory, /* purgesTable= */ true);
+    script.simulation.runFor(Duration.ofMinutes(delayMinutes));
 
-    assertExpectedFailure(restoreAndScan(directory), List.of("value"));
+    assertExpiredCellReturns(restoreAndScan(directory), List.of("value"));
   }
 
   @Test
@@ -805,7 +807,6 @@ class ClockCorrectionTest {
   }
 
   @Test
-  @Tag("expected-failure")
   void restartBetweenCorrectionAndRestoreExpiresNoCell(@TempDir Path directory) {
     relaxRuleWhileCounterIsHidden(this::restartOneMinuteAhead);
     script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
@@ -813,17 +814,65 @@ class ClockCorrectionTest {
 
     restartCluster(Duration.ZERO);
 
-    assertExpectedFailure(restoreAndScan(directory).size(), 1);
+    assertThat(restoreAndScan(directory)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreKeepsCellIfErrorSinceRestartIsCorrectedDuringShorterDowntime(
+      boolean restartsAgain, @TempDir Path directory) {
+    createBackupBeforeCorrectionDuringShorterDowntime(directory);
+    if (restartsAgain) {
+      restartCluster(Duration.ZERO);
+    }
+
+    assertThat(script.scanValues(TABLE)).containsExactly("value");
+    assertThat(restoreAndScan(directory)).containsExactly("value");
+  }
+
+  /** The jump equals the correction of clocks that were behind since the downtime. */
+  @Test
+  @Tag("expected-failure")
+  void restoreDuringSecondErrorKeepsCellOfSourceTable(@TempDir Path directory) {
+    createBackupBeforeCorrectionDuringShorterDowntime(directory);
+    stepClocks(Duration.ofMinutes(10));
+    restoreAndScan(directory);
+
+    stepClocks(Duration.ZERO);
+
+    assertThat(script.scanValues(TABLE)).containsExactly("value");
+    assertExpectedFailure(script.scanValues("restored"), List.of("value"));
+  }
+
+  private void createBackupBeforeCorrectionDuringShorterDowntime(Path directory) {
+    setRetention(SHORT_AGE_LIMIT);
+    script.put("row", "value");
+    script.cluster.getNodes().forEach(Node::losePower);
+    startCluster(Duration.ofSeconds(100));
+    setRetention(Retention.KEEP_ALL);
+    script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
+
+    restartCluster(Duration.ZERO);
+    script.simulation.runFor(Duration.ofMinutes(1));
+  }
+
+  /** The steps are those of {@link #restartBetweenCorrectionAndRestoreExpiresNoCell}. */
+  @Test
+  @Tag("expected-failure")
+  void correctionDuringDowntimeBeforeRestoreReturnsNoExpiredCell(@TempDir Path directory) {
+    createBackupBeforeClocksFallBehind(directory);
+
+    restartCluster(Duration.ZERO);
+
+    assertExpiredCellReturns(script.scanValues(TABLE), List.of());
+    assertExpiredCellReturns(restoreAndScan(directory), List.of());
   }
 
   /** The cluster observes the same steps as in {@link #restartAfterRestoreExpiresNoCell}. */
   @Test
   @Tag("expected-failure")
   void correctionDuringDowntimeAfterRestoreReturnsNoExpiredCell(@TempDir Path directory) {
-    relaxRuleAfterDowntime(Duration.ZERO);
-    script.simulation.runFor(Duration.ofSeconds(90));
-    script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
-    stepClocks(Duration.ofSeconds(-55));
+    createBackupBeforeClocksFallBehind(directory);
     restoreAndScan(directory);
 
     restartCluster(Duration.ZERO);
@@ -885,6 +934,13 @@ class ClockCorrectionTest {
     stepClocks(Duration.ofHours(8));
 
     assertThat(restoreAndScan(directory)).hasSize(1);
+  }
+
+  private void createBackupBeforeClocksFallBehind(Path directory) {
+    relaxRuleAfterDowntime(Duration.ZERO);
+    script.simulation.runFor(Duration.ofSeconds(90));
+    script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
+    stepClocks(Duration.ofSeconds(-55));
   }
 
   private void relaxRuleBeforeClocksFallBehind() {
@@ -949,6 +1005,20 @@ class ClockCorrectionTest {
   @ValueSource(booleans = {false, true})
   void restoreDuringJumpKeepsCellIfRuleChangeIsInFutureWithoutJump(
       boolean purgesTable, @TempDir Path directory) {
+    assertThat(restoreDuringSecondError(directory, purgesTable)).contains("value");
+  }
+
+  /** The jump has hidden the first error from the source table too. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Tag("expected-failure")
+  void restoreDuringJumpReturnsNoExpiredCellIfRuleChangeIsInFutureWithoutJump(
+      boolean purgesTable, @TempDir Path directory) {
+    assertExpiredCellReturns(restoreDuringSecondError(directory, purgesTable), List.of("value"));
+  }
+
+  /** Returns the values of the restored table after the correction. */
+  private List<String> restoreDuringSecondError(Path directory, boolean purgesTable) {
     createBackupWithFutureRuleChange(directory, purgesTable);
     script.simulation.runFor(Duration.ofSeconds(550));
     stepClocks(Duration.ofMinutes(10));
@@ -958,14 +1028,27 @@ class ClockCorrectionTest {
 
     stepClocks(Duration.ZERO);
 
-    // The jump has hidden the first error from the source table too.
-    assertRestoredValues(script.scanValues("restored"), /* hasSourceTime= */ false);
+    return script.scanValues("restored");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void jumpAfterRestoreKeepsCellIfCorrectedDuringLongerDowntime(
       boolean purgesTable, @TempDir Path directory) {
+    assertRestoredValues(
+        restoreBeforeSecondError(directory, purgesTable), /* hasSourceTime= */ !purgesTable);
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void jumpAfterRestoreOfPurgedTableReturnsNoExpiredCellIfCorrectedDuringLongerDowntime(
+      @TempDir Path directory) {
+    assertExpiredCellReturns(
+        restoreBeforeSecondError(directory, /* purgesTable= */ true), List.of("value"));
+  }
+
+  /** Returns the values of the restored table after the correction. */
+  private List<String> restoreBeforeSecondError(Path directory, boolean purgesTable) {
     createBackupWithFutureRuleChange(directory, purgesTable);
     script.simulation.runFor(Duration.ofSeconds(550));
     assertRestoredValues(restoreAndScan(directory), /* hasSourceTime= */ !purgesTable);
@@ -974,7 +1057,7 @@ class ClockCorrectionTest {
     assertThat(script.scanValues("restored")).isEqualTo(purgesTable ? List.of() : List.of("value"));
     restartCluster(Duration.ZERO);
 
-    assertRestoredValues(script.scanValues("restored"), /* hasSourceTime= */ !purgesTable);
+    return script.scanValues("restored");
   }
 
   @Test
@@ -1000,7 +1083,9 @@ class ClockCorrectionTest {
 
     restartCluster(Duration.ZERO);
 
-    assertExpectedFailure(script.scanValues("restored").contains("value"), true);
+    List<String> values = script.scanValues("restored");
+    assertExpectedFailure(values, List.of("value"));
+    assertThat(values).isEmpty();
   }
 
   @Test
@@ -1325,9 +1410,20 @@ class ClockCorrectionTest {
     stepClocks(Duration.ZERO);
   }
 
-  /** Without the source table's time, a restore keeps every cell that may be live. */
+  /** Without the source table's time, expected failures cover the return of the expired cell. */
   private static void assertRestoredValues(List<String> values, boolean hasSourceTime) {
-    assertThat(values).isEqualTo(hasSourceTime ? List.of("value") : List.of("expired", "value"));
+    if (hasSourceTime) {
+      assertThat(values).containsExactly("value");
+    } else {
+      assertThat(values).contains("value");
+    }
+  }
+
+  /** An expected failure, in which {@code values} has the expired cell and every live one. */
+  private static void assertExpiredCellReturns(List<String> values, List<String> liveValues) {
+    assertExpectedFailure(values, liveValues);
+    assertThat(values).startsWith("expired");
+    assertThat(values.subList(1, values.size())).isEqualTo(liveValues);
   }
 
   private void killActiveMaster() {
