@@ -14,7 +14,7 @@ A move waits for the region's opening, whose replay is retried without end. `Pla
 `DrainFailures` excludes a target process after a failed move, until all have failed. That also applies to a stopping server.
 
 `StalledDrainDetector` fences a partitioned server that has lost no region for 10 s. If it still serves any, the master must first reach two replicas of each open segment of its log, and one of each sealed segment.
-Without that condition, a fence that cannot complete would stop regions that work.
+Without that condition, a fence that cannot complete would stop regions that work. The [targets must reach them too](stalled-drain-fences-a-serving-server.md).
 
 Taking an unopened region from its live owner was rejected without a trial: its record already names that owner's log, so it would need a new kind of commit.
 

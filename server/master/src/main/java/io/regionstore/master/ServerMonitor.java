@@ -596,6 +596,7 @@ final class ServerMonitor {
       session.liveFileServerCount = response.getLiveFileServerCount();
       session.operationalFileServers.recordCount(
           response.getOperationalFileServerCount(), nowNanos);
+      session.missedFileServerNames = response.getMissedFileServerNamesList();
       session.splits = response.getSplitsList();
       session.requests = response.getRequests();
       session.latency.recordReport(session.requests);

@@ -37,6 +37,9 @@ final class ServerSession {
   boolean hasInvalidCertificate;
   int liveFileServerCount;
 
+  /** From the last report. A server of an earlier release reports none. */
+  List<String> missedFileServerNames = List.of();
+
   /** From the last heartbeat response. */
   long memtableBytes;
 

@@ -10,12 +10,14 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Fences a partitioned server whose drain makes no progress. A region cannot move while its owner
  * fails to replay it, or reaches no target. A server that still serves regions is fenced only if
- * this master reaches the replicas of its log, because an incomplete fence would stop them too.
+ * this master and every target reach the replicas of its log, and no target misses a file server
+ * that it reaches. An incomplete fence, a failed replay or a failed read would stop those regions.
  */
 final class StalledDrainDetector {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
@@ -87,18 +89,39 @@ final class StalledDrainDetector {
     if (state.getOwnedRegions(server.getId()).stream().noneMatch(monitor::isServed)) {
       return CompletableFuture.completedFuture(true);
     }
+    List<ServerSession> targets =
+        monitor.listAssignableServers().stream()
+            .filter(target -> !target.address.equals(server.address))
+            .toList();
+    if (targets.isEmpty() || !targets.stream().allMatch(it -> reachesFileServersOf(it, server))) {
+      return CompletableFuture.completedFuture(false);
+    }
     return logService
         .listSegmentIds()
         .thenApply(segmentIdsByLogId -> segmentIdsByLogId.getOrDefault(server.getId(), List.of()))
         .thenCompose(fileService.getCatalog()::readFiles)
         // A segment without a record has been truncated since the listing.
-        .thenApply(files -> files.stream().allMatch(it -> it.map(this::canRecover).orElse(true)));
+        .thenApply(
+            files ->
+                files.stream().flatMap(Optional::stream).allMatch(it -> canRecover(it, targets)));
   }
 
-  private boolean canRecover(FileRecord segment) {
+  /** Returns false if the report of {@code target} does not account for every file server. */
+  private boolean reachesFileServersOf(ServerSession target, ServerSession source) {
+    int reportedCount =
+        target.operationalFileServers.getLastCount() + target.missedFileServerNames.size();
+    return reportedCount
+            >= FileServerPartitionDetector.listKnownFileServers(fileService.getDirectory()).size()
+        && source.missedFileServerNames.containsAll(target.missedFileServerNames);
+  }
+
+  private boolean canRecover(FileRecord segment, List<ServerSession> targets) {
     long replicaCount =
         fileService.getDirectory().getServers(segment).stream()
             .filter(RemoteServer::isOperational)
+            .map(RemoteServer::getName)
+            .filter(
+                name -> targets.stream().noneMatch(it -> it.missedFileServerNames.contains(name)))
             .count();
     return replicaCount >= (segment.hasSealedLength() ? 1 : FileRecords.WRITE_QUORUM);
   }

@@ -377,6 +377,10 @@ public final class RegionServer implements Service {
             request.getIsReportRequested()
                 ? fileService.getDirectory().countOperationalServers()
                 : 0)
+        .addAllMissedFileServerNames(
+            request.getIsReportRequested()
+                ? fileService.getDirectory().listMissedServerNames()
+                : List.of())
         .setIsNewProcess(isNewProcess)
         .setIsWarmingUp(isWarmingUp && isNewProcess)
         .setRequests(requests)

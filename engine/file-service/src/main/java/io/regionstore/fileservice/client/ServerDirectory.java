@@ -107,6 +107,14 @@ public final class ServerDirectory {
     return (int) serversByName.values().stream().filter(RemoteServer::isOperational).count();
   }
 
+  /** Returns the names of the servers that are neither operational nor declared lost. */
+  public List<String> listMissedServerNames() {
+    return serversByName.values().stream()
+        .filter(server -> !server.isOperational() && !server.isDeclaredLost())
+        .map(RemoteServer::getName)
+        .toList();
+  }
+
   /** Returns the time in which a client probes each of {@code serverCount} servers once. */
   public static Duration computeProbeCycleDuration(int serverCount) {
     return POLL_INTERVAL.multipliedBy(Math.ceilDiv(serverCount, PROBES_PER_POLL));
