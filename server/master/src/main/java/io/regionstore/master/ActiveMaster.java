@@ -203,7 +203,8 @@ final class ActiveMaster {
             || monitor.isMasterPartitioned())) {
       return Optional.of("its log is stalled while other logs progress");
     }
-    if (recovery.isFenceBlockedByPartition(fileService.getLiveFileServerCount())) {
+    if (recovery.isFenceBlockedByPartition(fileService.getLiveFileServerCount())
+        && doesStandbyReachMissedFileServer()) {
       return Optional.of(
           "it cannot fence a log, and reaches fewer file servers than other servers");
     }
@@ -213,6 +214,11 @@ final class ActiveMaster {
     return monitor.areAllServersUnresponsive(extension)
         ? Optional.of("it reaches no region server")
         : Optional.empty();
+  }
+
+  private boolean doesStandbyReachMissedFileServer() {
+    List<String> ownMissedNames = fileService.getDirectory().listMissedServerNames();
+    return monitor.getStandbyReports().hasReport(names -> !names.containsAll(ownMissedNames));
   }
 
   private LocateResponse lookUpLocations(LocateRequest request) {

@@ -108,8 +108,14 @@ final class LeaderWatch {
     }
     isResponseDue = true;
     loop.schedule(probeInterval, this::runRound);
+    WatchRequest request =
+        WatchRequest.newBuilder()
+            .addAllMissedFileServerNames(fileService.getDirectory().listMissedServerNames())
+            .build();
     Futures.handleOutcome(
-        callLeader(MasterElection.WATCH_MASTER), this::processResponse, this::processFailure);
+        callLeader(MasterElection.WATCH_MASTER, request),
+        this::processResponse,
+        this::processFailure);
   }
 
   private void processResponse(ClusterInfo clusterInfo) {
@@ -119,7 +125,7 @@ final class LeaderWatch {
     boolean isActive = !clusterInfo.getMasterAddress().isEmpty();
     if (isActive && activeResponseCount++ % RESPONSES_PER_SERVER_LISTING == 0) {
       var _ =
-          callLeader(MasterElection.LIST_SERVERS)
+          callLeader(MasterElection.LIST_SERVERS, Empty.getDefaultInstance())
               .thenAccept(list -> servers = list.getServersList());
     }
     leaderReport =
@@ -192,11 +198,9 @@ final class LeaderWatch {
     return failoverProbes;
   }
 
-  private <R> CompletableFuture<R> callLeader(RpcMethod<Empty, R> method) {
+  private <Q, R> CompletableFuture<R> callLeader(RpcMethod<Q, R> method, Q request) {
     Duration timeout = context.settings().get(MasterSettings.FAILURE_TIMEOUT);
-    return context
-        .transport()
-        .call(Address.parse(leader.getAddress()), method, Empty.getDefaultInstance(), timeout);
+    return context.transport().call(Address.parse(leader.getAddress()), method, request, timeout);
   }
 
   private FailureDetector createDetector() {

@@ -40,9 +40,9 @@ import org.slf4j.LoggerFactory;
  */
 final class MasterElection {
   /** Succeeds while the callee holds or is claiming a term, and fails with NOT_FOUND otherwise. */
-  static final RpcMethod<Empty, ClusterInfo> WATCH_MASTER =
+  static final RpcMethod<WatchRequest, ClusterInfo> WATCH_MASTER =
       RpcMethod.ofProtobuf(
-          203, "WatchMaster", TrafficClass.CONTROL, Empty.parser(), ClusterInfo.parser());
+          203, "WatchMaster", TrafficClass.CONTROL, WatchRequest.parser(), ClusterInfo.parser());
 
   /** Returns the registered region servers, for {@link FailoverProbes}. */
   static final RpcMethod<Empty, ServerList> LIST_SERVERS =
@@ -122,7 +122,7 @@ final class MasterElection {
   }
 
   void start() {
-    context.transport().serve(WATCH_MASTER, request -> respondToProbe());
+    context.transport().serve(WATCH_MASTER, this::respondToProbe);
     runRound();
   }
 
@@ -191,7 +191,7 @@ final class MasterElection {
     };
   }
 
-  private CompletableFuture<ClusterInfo> respondToProbe() {
+  private CompletableFuture<ClusterInfo> respondToProbe(WatchRequest request) {
     if (role instanceof Standby || role instanceof Stopped) {
       return Futures.fail(ErrorCode.NOT_FOUND, context.name() + " holds no term");
     }
@@ -201,6 +201,7 @@ final class MasterElection {
     }
     ClusterInfo.Builder response = getClusterInfo().toBuilder();
     if (role instanceof Active(var master)) {
+      master.monitor.getStandbyReports().recordReport(request.getMissedFileServerNamesList());
       response.putAllUnresponsiveMillisByServerId(master.monitor.getUnresponsiveMillisByServerId());
       response.setTimeoutExtensionMillis((int) master.getTimeoutExtension().toMillis());
       response.setNeedsSuccessor(

@@ -73,6 +73,7 @@ final class ServerMonitor {
   private final FileServerPartitionDetector partitions = new FileServerPartitionDetector();
   private final SharedDiskStallDetector diskStalls = new SharedDiskStallDetector();
   private final StalledLogDetector logStalls = new StalledLogDetector();
+  private final StandbyReports standbyReports;
   private final Map<Long, ServerSession> sessionsById = new TreeMap<>();
   private long totalMemtableBytes;
   private final List<Consumer<ServerSession>> reportListeners = new ArrayList<>();
@@ -110,6 +111,7 @@ final class ServerMonitor {
     detector = new FailureDetector(heartbeatInterval, failureTimeout, term.getNowNanos());
     lastJoinNanos = term.getNowNanos();
     connectivity = new ConnectivityDetector(term, store);
+    standbyReports = new StandbyReports(term);
     replayPeriod = new ReplayPeriod(term::getNowNanos);
   }
 
@@ -268,8 +270,14 @@ final class ServerMonitor {
     return diskStalls.isStallShared(listJoinedServers());
   }
 
+  StandbyReports getStandbyReports() {
+    return standbyReports;
+  }
+
+  /** Returns whether this master has a partition that a healthy server and a standby do not. */
   boolean isMasterPartitioned() {
-    return logStalls.isMasterPartitioned();
+    return logStalls.isMasterPartitioned()
+        && standbyReports.hasReport(missedNames -> logStalls.isConnected(missedNames.size()));
   }
 
   /** Returns the stall that the log of a live server had at its last heartbeat, or zero. */

@@ -17,6 +17,7 @@ final class StalledLogDetector {
   private Supplier<List<RemoteServer>> fileServers = List::of;
   private long masterConnectedNanos;
   private boolean isMasterPartitioned;
+  private int maxMissedCount;
 
   void watchFileServers(ServerDirectory directory, long nowNanos) {
     fileServers = () -> FileServerPartitionDetector.listKnownFileServers(directory);
@@ -26,6 +27,11 @@ final class StalledLogDetector {
   /** Returns whether this master has missed file servers that a healthy server reaches. */
   boolean isMasterPartitioned() {
     return isMasterPartitioned;
+  }
+
+  /** Returns whether a process that misses {@code missedCount} file servers is not partitioned. */
+  boolean isConnected(int missedCount) {
+    return missedCount <= maxMissedCount;
   }
 
   /** Returns the ids of the {@code stalledServers} that own regions and must be fenced. */
@@ -39,6 +45,7 @@ final class StalledLogDetector {
     masterFileServers.recordCount(
         (int) knownFileServers.stream().filter(RemoteServer::isOperational).count(), nowNanos);
     int minConnectedCount = computeMinConnectedCount(healthyServers, knownFileServers);
+    maxMissedCount = knownFileServers.size() - minConnectedCount;
     Duration timeout =
         FileServerPartitionDetector.computeSettlingTimeout(reportInterval, knownFileServers.size());
     if (masterFileServers.getLastCount() >= minConnectedCount) {

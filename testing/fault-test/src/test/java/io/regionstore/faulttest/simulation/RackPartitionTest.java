@@ -16,18 +16,10 @@ class RackPartitionTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
   void keepsServingIfNoTargetReachesLog(int missedByMasterCount) {
-    var cluster =
-        new SimulatedCluster(
-            new Simulation(1),
-            Map.of("master.balancer-enabled", "false"),
-            /* fileServerCount= */ 3);
-    cluster.resizeRegionServers(3);
-    var script = new ScriptedCluster(cluster);
+    ScriptedCluster script = startCluster();
+    SimulatedCluster cluster = script.cluster;
     List<Node> servers = cluster.getNodes(Node.Role.REGION_SERVER);
     Node source = servers.getFirst();
-    script.await(script.admin.createTable(ScriptedCluster.defineTable()));
-    script.moveRegion("a", source);
-    script.put("a", "value");
     // These join last, so that the log of the source has two replicas in the first rack.
     cluster.addNode(Node.Role.FILE_SERVER);
     cluster.addNode(Node.Role.FILE_SERVER);
@@ -47,5 +39,48 @@ class RackPartitionTest {
     assertThat(script.findOwner("a")).isEqualTo(source);
     assertThat(script.get("a")).contains("value");
     script.put("a", "new value");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void keepsMasterIfStandbySharesPartition(int partitionedServerCount) {
+    ScriptedCluster script = startCluster();
+    SimulatedCluster cluster = script.cluster;
+    List<Node> servers = cluster.getNodes(Node.Role.REGION_SERVER);
+    Node master = cluster.getActiveMaster();
+    Node owner = servers.getFirst();
+    List<Node> oldFileServers = List.copyOf(cluster.getNodes(Node.Role.FILE_SERVER));
+    oldFileServers.forEach(_ -> cluster.addNode(Node.Role.FILE_SERVER));
+    script.simulation.runFor(Duration.ofSeconds(20));
+    var partitionedNodes = new ArrayList<>(cluster.getNodes(Node.Role.MASTER));
+    partitionedNodes.addAll(servers.subList(1, partitionedServerCount));
+
+    // One replica at a time, the logs of these processes move to the new file servers.
+    for (Node fileServer : oldFileServers) {
+      script.partitionNode(fileServer, partitionedNodes);
+      script.simulation.runFor(Duration.ofSeconds(5));
+    }
+    owner.getProcess().kill();
+    script.simulation.runFor(Duration.ofSeconds(45));
+
+    assertThat(script.listRegions()).hasSize(1);
+    assertThat(cluster.getActiveMaster()).isEqualTo(master);
+    script.simulation.getNetwork().healAll();
+    assertThat(script.get("a")).contains("value");
+  }
+
+  /** The first of three region servers owns the only region. There are three file servers. */
+  private static ScriptedCluster startCluster() {
+    var cluster =
+        new SimulatedCluster(
+            new Simulation(1),
+            Map.of("master.balancer-enabled", "false"),
+            /* fileServerCount= */ 3);
+    cluster.resizeRegionServers(3);
+    var script = new ScriptedCluster(cluster);
+    script.await(script.admin.createTable(ScriptedCluster.defineTable()));
+    script.moveRegion("a", cluster.getNodes(Node.Role.REGION_SERVER).getFirst());
+    script.put("a", "value");
+    return script;
   }
 }

@@ -1,0 +1,39 @@
+package io.regionstore.master;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * The file servers that the standbys miss. A standby with the active master's partition may fail to
+ * load the metadata, so a resignation for it could leave no master at all.
+ */
+final class StandbyReports {
+  private final MasterTerm term;
+  private final Duration retention;
+  private final Map<List<String>, Long> receiveNanosByMissedNames = new HashMap<>();
+
+  StandbyReports(MasterTerm term) {
+    this.term = term;
+    retention = term.getSetting(MasterSettings.FAILURE_TIMEOUT);
+  }
+
+  void recordReport(List<String> missedNames) {
+    removeExpiredReports();
+    receiveNanosByMissedNames.put(missedNames, term.getNowNanos());
+  }
+
+  /** Returns whether the missed file servers of a recent report satisfy {@code condition}. */
+  boolean hasReport(Predicate<List<String>> condition) {
+    removeExpiredReports();
+    return receiveNanosByMissedNames.keySet().stream().anyMatch(condition);
+  }
+
+  private void removeExpiredReports() {
+    receiveNanosByMissedNames
+        .values()
+        .removeIf(it -> term.getNowNanos() - it > retention.toNanos());
+  }
+}
