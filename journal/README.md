@@ -220,6 +220,8 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [The drain of a partitioned server never ended](drain-of-partitioned-server-never-ends.md)
 - [A stalled drain fenced a serving server whose log no new owner could reach](stalled-drain-fences-a-serving-server.md)
 - [A working master resigned for a standby with the same partition](master-resigns-for-partitioned-standby.md)
+- [`check` forgot a region's unserved time at each new owner](check-forgets-unserved-time.md)
+- [Congested file servers get healthy region servers fenced](congestion-gets-healthy-servers-fenced.md)
 - [Pauses of all processes got the loaded server fenced](shared-pauses-fence-loaded-server.md)
 - [After a downtime and a rule change, a time-range delete is rejected or erases hidden cells](provisional-rule-change-rejects-delete.md)
 - [A put after the commit of a relaxed rule is subject to the old one](put-during-relaxation-is-expired.md)

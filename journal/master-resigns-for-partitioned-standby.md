@@ -16,6 +16,9 @@ One region server counts as most only if a standby misses at most one file serve
 
 The probe has a new field. A standby of an earlier release counts as missing none. With several standbys, a partitioned one can still win the election.
 
+A master whose own log stalls while most logs progress still resigns for any standby. That takes about 2 s, in which a standby may not have probed every file server. No fix was tried.
+`keepsMasterWhoseLogStallsIfStandbySharesPartition` is expected to fail.
+
 ## Tests
 
 Both cases of `RackPartitionTest.keepsMasterIfStandbySharesPartition` failed without the fix: one for most servers, and one for a single server.

@@ -43,6 +43,9 @@ final class Reconciler {
   /** For each server, the regions that it owned and did not serve at its last report. */
   private final Map<Long, AgeTracker> unservedAgesByServerId = new HashMap<>();
 
+  /** Since when each region's owners have reported it unserved. It outlasts a change of owner. */
+  private final Map<Long, Long> unservedSinceNanosByRegionId = new HashMap<>();
+
   /** For each server, its last failure to open regions, until it serves all that it owns. */
   private final Map<Long, String> openFailuresByServerId = new HashMap<>();
 
@@ -125,10 +128,11 @@ final class Reconciler {
     return batch;
   }
 
-  /** Returns how long the live owner of {@code record} has not served it. */
+  /** Returns how long the present and earlier owners of {@code record} have not served it. */
   Duration getUnservedDuration(RegionRecord record) {
-    AgeTracker ages = unservedAgesByServerId.get(record.getOwnerId());
-    return ages == null ? Duration.ZERO : ages.getAge(record.getRegionId(), term.getNowNanos());
+    long nowNanos = term.getNowNanos();
+    return Duration.ofNanos(
+        nowNanos - unservedSinceNanosByRegionId.getOrDefault(record.getRegionId(), nowNanos));
   }
 
   Map<Long, String> getOpenFailuresByServerId() {
@@ -161,6 +165,9 @@ final class Reconciler {
   private void processChanges(List<RowChange> changes) {
     var createdRecords = new ArrayList<RegionRecord>();
     for (RowChange change : changes) {
+      if (change.oldRow().hasRegion() && change.newRow().getRegion().getOwnerId() == 0) {
+        unservedSinceNanosByRegionId.remove(change.oldRow().getRegion().getRegionId());
+      }
       if (change.oldRow().hasServer()) {
         unservedAgesByServerId.remove(change.oldRow().getServer().getServerId());
         openFailuresByServerId.remove(change.oldRow().getServer().getServerId());
@@ -191,6 +198,13 @@ final class Reconciler {
       monitor.getReplayPeriod().recordRunningReplay();
     }
     long nowNanos = term.getNowNanos();
+    if (!unservedSinceNanosByRegionId.isEmpty()) {
+      state.getOwnedRegions(server.getId()).stream()
+          .filter(monitor::isServed)
+          .forEach(record -> unservedSinceNanosByRegionId.remove(record.getRegionId()));
+    }
+    unservedRecords.forEach(
+        it -> unservedSinceNanosByRegionId.putIfAbsent(it.getRegionId(), nowNanos));
     AgeTracker ages =
         unservedAgesByServerId.computeIfAbsent(server.getId(), id -> new AgeTracker());
     ages.setPresentIds(unservedRecords.stream().map(RegionRecord::getRegionId).toList(), nowNanos);

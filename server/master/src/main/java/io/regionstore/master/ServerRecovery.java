@@ -275,12 +275,12 @@ final class ServerRecovery {
   }
 
   private Duration getUnservedDuration(RegionRecord record) {
-    Long startNanos = startNanosByServerId.get(record.getOwnerId());
-    return startNanos == null
-        ? Collections.max(
-            List.of(
-                reconciler.getUnservedDuration(record),
-                monitor.getLogStallDuration(record.getOwnerId())))
-        : Duration.ofNanos(term.getNowNanos() - startNanos);
+    long nowNanos = term.getNowNanos();
+    long startNanos = startNanosByServerId.getOrDefault(record.getOwnerId(), nowNanos);
+    return Collections.max(
+        List.of(
+            Duration.ofNanos(nowNanos - startNanos),
+            reconciler.getUnservedDuration(record),
+            monitor.getLogStallDuration(record.getOwnerId())));
   }
 }

@@ -1,12 +1,15 @@
 package io.regionstore.faulttest.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,9 +52,7 @@ class RackPartitionTest {
     List<Node> servers = cluster.getNodes(Node.Role.REGION_SERVER);
     Node master = cluster.getActiveMaster();
     Node owner = servers.getFirst();
-    List<Node> oldFileServers = List.copyOf(cluster.getNodes(Node.Role.FILE_SERVER));
-    oldFileServers.forEach(_ -> cluster.addNode(Node.Role.FILE_SERVER));
-    script.simulation.runFor(Duration.ofSeconds(20));
+    List<Node> oldFileServers = addFileServers(script);
     var partitionedNodes = new ArrayList<>(cluster.getNodes(Node.Role.MASTER));
     partitionedNodes.addAll(servers.subList(1, partitionedServerCount));
 
@@ -67,6 +68,51 @@ class RackPartitionTest {
     assertThat(cluster.getActiveMaster()).isEqualTo(master);
     script.simulation.getNetwork().healAll();
     assertThat(script.get("a")).contains("value");
+  }
+
+  @Test
+  void reportsUnservedRegionInCheckWhileItsOwnersRestart() {
+    ScriptedCluster script = startCluster();
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    addFileServers(script).forEach(fileServer -> script.partitionNode(fileServer, servers));
+    servers.forEach(server -> server.getProcess().kill());
+    servers.forEach(Node::start);
+
+    for (int restartCount = 0; restartCount < 3; restartCount++) {
+      script.simulation.runFor(Duration.ofSeconds(15));
+      script.crashOwner("a");
+    }
+    script.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(script.await(script.admin.checkCluster()).violations())
+        .singleElement()
+        .asString()
+        .startsWith("SINGLE_OWNER");
+    script.simulation.getNetwork().healAll();
+    assertThat(script.get("a")).contains("value");
+    script.simulation.runFor(Duration.ofSeconds(5));
+    script.crashOwner("a");
+    assertThat(script.await(script.admin.checkCluster()).violations()).isEmpty();
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void keepsMasterWhoseLogStallsIfStandbySharesPartition() {
+    ScriptedCluster script = startCluster();
+    List<Node> masters = script.cluster.getNodes(Node.Role.MASTER);
+
+    addFileServers(script).forEach(fileServer -> script.partitionNode(fileServer, masters));
+    script.simulation.runFor(Duration.ofSeconds(45));
+
+    assertThatThrownBy(script::listRegions).hasStackTraceContaining("is not the active master");
+  }
+
+  /** Adds three file servers, and returns the earlier ones, which hold every file. */
+  private static List<Node> addFileServers(ScriptedCluster script) {
+    List<Node> oldFileServers = List.copyOf(script.cluster.getNodes(Node.Role.FILE_SERVER));
+    oldFileServers.forEach(_ -> script.cluster.addNode(Node.Role.FILE_SERVER));
+    script.simulation.runFor(Duration.ofSeconds(20));
+    return oldFileServers;
   }
 
   /** The first of three region servers owns the only region. There are three file servers. */

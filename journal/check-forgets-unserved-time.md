@@ -1,0 +1,19 @@
+# `check` forgot a region's unserved time at each new owner
+
+An independent model tester restarted the owner of a region that could not open about every 20 s. `check` was still ok after 86 s without a successful request.
+
+## Cause
+
+The master measured the unserved time per owner, so each death and each takeover restarted the 30 s.
+
+## Fix
+
+`Reconciler` keeps the start of that time by region, until an owner reports the region open or it has no owner.
+
+## Cost and limits
+
+One map entry per unserved region. A new master, or an owner that opens the region and then stalls, starts the 30 s again.
+
+## Test
+
+`RackPartitionTest.reportsUnservedRegionInCheckWhileItsOwnersRestart` failed without the fix.
