@@ -158,6 +158,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [A loaded server was evicted and fenced as stalled](loaded-server-is-fenced-as-stalled.md)
 - [The results of appends stayed on disk in an idle region](append-results-stay-on-disk.md)
 - [Three file servers returned to earlier journal disks together, and left a table unreadable](earlier-journals-return-unchecked.md)
+- [Two refusals of a file server's start named remedies that did not end them](start-refusals-outlast-their-remedies.md)
 - [File servers returned from their mount points to old disks unchecked](file-servers-return-to-old-disks-unchecked.md)
 - [File servers mixed their disks with the mount points beneath them](file-servers-write-to-the-wrong-mount.md)
 - [One completely full file server kept every master from becoming active](full-file-server-cannot-be-fenced.md)

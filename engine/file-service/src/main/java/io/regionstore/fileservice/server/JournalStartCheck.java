@@ -97,12 +97,13 @@ record JournalStartCheck(
     StoreException.checkArgument(
         condition,
         ("%s was '%s', and '%s' lacks %s: move its files journal-* there, or set the directory that has them."
-                + " If they are lost, delete the file '%s' in the data directory to start with an old disk")
+                + " If they are lost, delete the files '%s' and '%s' to start with an old disk")
             .formatted(
                 FileServiceSettings.JOURNAL_DIRECTORY.key(),
                 dataIdentity.getJournalDirectory(),
                 directory,
                 missingPart,
-                IdentityFile.DATA_NAME));
+                IdentityFile.DATA_NAME,
+                IdentityFile.JOURNAL_NAME));
   }
 }

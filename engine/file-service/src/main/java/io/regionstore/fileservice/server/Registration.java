@@ -242,33 +242,34 @@ final class Registration {
     boolean hasReadErrors =
         isIdentityUnreadable
             || (journal.lacksCommits() && journal.recovered().hasUnreadablePages());
-    boolean mayBeUnmounted =
-        areDirectoriesUnused(journal.listing()) && !history.server().getIsDeclaredLost();
+    boolean isDeclaredLost = history.server().getIsDeclaredLost();
+    boolean mayBeUnmounted = areDirectoriesUnused(journal.listing()) && !isDeclaredLost;
     Optional<DiskRecord> supersededDisk =
         history
             .findLastDiskIfEarlierHasReturned(this::isEitherIdentityCurrent)
             // If only the journal has returned, the data directory is part of the last disk too.
-            .or(() -> history.findLastDiskIfEarlierHasReturned(this::areIdentitiesCurrent))
-            .filter(_ -> !history.server().getIsDeclaredLost());
+            .or(() -> history.findLastDiskIfEarlierHasReturned(this::areIdentitiesCurrent));
     PartialLossCheck.Cause cause;
     if (hasReadErrors) {
       cause = PartialLossCheck.Cause.READ_ERRORS;
     } else if (mayBeUnmounted) {
       cause = PartialLossCheck.Cause.EMPTY_DIRECTORIES;
-    } else if (supersededDisk.isPresent()) {
+    } else if (supersededDisk.isPresent() && !isDeclaredLost) {
       cause = PartialLossCheck.Cause.RETURNED_DISK;
     } else {
       cause = PartialLossCheck.Cause.MISSING_PART;
     }
-    // The two directories may be parts of different disks.
+    // The two directories may be parts of different disks. A declaration covers the superseded
+    // disk, even if its data directory is present.
     List<IncarnationRange> lostIncarnations =
         history.listIncarnations(
             disk ->
                 !currentDisk.equals(Optional.of(disk))
                     && (isIdentityUnreadable
                         || mayBeUnmounted
-                        || supersededDisk.equals(Optional.of(disk))
-                        || isEitherIdentityCurrent(disk)));
+                        || (supersededDisk.equals(Optional.of(disk))
+                            ? !isDeclaredLost
+                            : isEitherIdentityCurrent(disk))));
     CompletableFuture<Optional<Versioned<ServerRecord>>> checked =
         lostIncarnations.isEmpty()
             ? completedFuture(stored)

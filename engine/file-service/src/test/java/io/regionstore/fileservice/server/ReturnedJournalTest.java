@@ -15,7 +15,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Each server has run on a second journal disk, which has a sealed segment and no open one. */
+/** Each server has run on a second journal disk, which has a sealed segment. */
 class ReturnedJournalTest {
   private static final byte[] CONTENT = createContent(1, 1000);
 
@@ -53,6 +53,32 @@ class ReturnedJournalTest {
     }
 
     assertSegmentIsReadable();
+  }
+
+  @Test
+  void admitsSecondReturnAfterDeclarationWithoutConfirmingLaterSegment() {
+    Client writerClient = cluster.startClient();
+    FileWriter writer = cluster.createLogSegment(writerClient);
+    cluster.append(writer, CONTENT, 0, CONTENT.length / 2);
+    cluster.runForSeconds(1);
+    third.process.kill();
+    cluster.append(writer, CONTENT, CONTENT.length / 2, CONTENT.length / 2);
+    writerClient.process().kill();
+    third.start();
+    List.of(first, second).forEach(this::swapJournal);
+    first.start();
+    assertStartIsRefused(second, "node declare-lost " + second.name);
+    Client client = cluster.startClient();
+
+    cluster.await(client.files().declareServerLost(second.name));
+    second.start();
+
+    cluster.awaitFailure(client.files().fenceAndSeal(writer.getFileId()));
+    swapJournal(second);
+    second.start();
+    assertThat(cluster.await(cluster.startClient().files().fenceAndSeal(writer.getFileId())))
+        .isEqualTo(CONTENT.length);
+    cluster.assertContent(cluster.startClient(), writer.getFileId(), CONTENT, CONTENT.length);
   }
 
   @Test

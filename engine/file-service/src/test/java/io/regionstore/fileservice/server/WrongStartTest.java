@@ -15,6 +15,7 @@ import io.regionstore.runtime.StoreException;
 import io.regionstore.simulation.SimulatedDisk;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
@@ -115,6 +116,28 @@ class WrongStartTest extends OpenSegmentFixture {
     first.corruptAppend(fileId, COMMIT_COUNT - 1);
 
     assertMovedJournalLacks("commits");
+  }
+
+  @Test
+  void startsOnIncompleteJournalAfterDeletionOfFilesNamedInRefusal() {
+    first.corruptAppend(fileId, COMMIT_COUNT - 1);
+    first.journalDisk = new SimulatedDisk(cluster.simulation.getRandom());
+    first.journalDisk.rollBack(first.disk.takeSnapshot());
+    first.settings = first.settings.withValue(FileServiceSettings.JOURNAL_DIRECTORY, "journal");
+    String refusal = cluster.awaitFailure(first.beginStart()).toString();
+    first.process.kill();
+
+    Map.of(IdentityFile.DATA_NAME, first.disk, IdentityFile.JOURNAL_NAME, first.journalDisk)
+        .forEach(
+            (fileName, disk) -> {
+              if (refusal.contains("'" + fileName + "'")) {
+                disk.deleteFile(fileName);
+              }
+            });
+    first.start();
+
+    assertThat(cluster.getStatus(cluster.startClient(), first).getFirstCurrentIncarnation())
+        .isEqualTo(2);
   }
 
   @Test
