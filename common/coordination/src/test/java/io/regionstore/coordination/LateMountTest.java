@@ -1,16 +1,21 @@
 package io.regionstore.coordination;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Phaser;
 import java.util.stream.Stream;
 import org.apache.zookeeper.server.ZooKeeperThread;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A rename of a running member's data directory has the effect of a mount, and needs no root. */
@@ -28,10 +33,14 @@ class LateMountTest extends EnsembleFixture {
     assertDisksAreUnchanged(expectedContents);
   }
 
-  /** The file {@code generations} is the only one that no thread of ZooKeeper writes. */
+  /**
+   * The file {@code generations} is the only one that no thread of ZooKeeper writes. The mounts are
+   * simultaneous, because an earlier one would start an election, in which ZooKeeper writes.
+   */
   @Test
   void changesNoDiskThatIsMountedBetweenCheckAndWrite() throws IOException {
     Map<Path, ByteBuffer> expectedContents = restartOnMountPoints();
+    var barrier = new Phaser(3);
 
     for (int index : List.of(0, 1, 2)) {
       ensemble.setDiskHook(
@@ -39,12 +48,39 @@ class LateMountTest extends EnsembleFixture {
           _ -> {
             if (!(Thread.currentThread() instanceof ZooKeeperThread)) {
               ensemble.setDiskHook(index, DiskHook.NONE);
+              barrier.arriveAndAwaitAdvance();
               exchangeDirectory(index, "mount-point", "disk");
+              barrier.arriveAndAwaitAdvance();
             }
           });
     }
 
     assertDisksAreUnchanged(expectedContents, DiskEpochFile.FILE_NAME + ".tmp");
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void changesNoDiskThatIsMountedDuringElection() throws IOException {
+    var _ = restartOnMountPoints();
+    Path epochFile = Path.of("zookeeper/version-2", QuorumPeer.ACCEPTED_EPOCH_FILENAME);
+    FileTime expectedTime = Files.getLastModifiedTime(getSiblingPath(2, "disk").resolve(epochFile));
+    ensemble.setDiskHook(
+        2,
+        _ -> {
+          if (Stream.of(Thread.currentThread().getStackTrace())
+              .anyMatch(frame -> frame.getMethodName().equals("setAcceptedEpoch"))) {
+            ensemble.setDiskHook(2, DiskHook.NONE);
+            exchangeDirectory(2, "mount-point", "disk");
+          }
+        });
+
+    ensemble.stopMembers(0, 1);
+    ensemble.startMembers(0, 1);
+    ensemble.waitUntilUnready(2, DIRECTORY_ERROR);
+
+    FileTime time = Files.getLastModifiedTime(ensemble.getDirectory(2).resolve(epochFile));
+    assertThatThrownBy(() -> assertThat(time).isEqualTo(expectedTime))
+        .isInstanceOf(AssertionError.class);
   }
 
   /** Returns the contents of the unmounted disks, which have the record {@code /record}. */
@@ -57,7 +93,11 @@ class LateMountTest extends EnsembleFixture {
     for (int index = 0; index < 3; index++) {
       Files.move(ensemble.getDirectory(index), getSiblingPath(index, "disk"));
     }
+    ensemble.replaceClient();
     formEnsemble();
+    // ZooKeeper creates its log file at the first transaction, which must precede the mounts.
+    createRecord("/other");
+    assertRecovered("/other");
     return contentsByPath;
   }
 
