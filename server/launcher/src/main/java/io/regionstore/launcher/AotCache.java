@@ -102,6 +102,7 @@ public final class AotCache {
     Path outputFile = trainingDirectory.resolve("output.aot");
     try {
       if (!runJvm(
+              JVM_TIMEOUT,
               "-XX:AOTCacheOutput=" + outputFile,
               AotTraining.class.getName(),
               trainingDirectory.toString())
@@ -120,7 +121,7 @@ public final class AotCache {
   }
 
   /** Runs a JVM with the options of a lean server, and returns whether it succeeded in time. */
-  boolean runJvm(String... arguments) throws IOException {
+  boolean runJvm(Duration timeout, String... arguments) throws IOException {
     var command = new ArrayList<>(List.of(LocalProcess.getJavaExecutable()));
     command.addAll(JvmOptionFile.COMMON.readOptions());
     command.addAll(JvmOptionFile.LEAN.readOptions());
@@ -131,7 +132,7 @@ public final class AotCache {
             .redirectOutput(logFile.toFile())
             .redirectErrorStream(true)
             .start();
-    jvm.onExit().completeOnTimeout(jvm, JVM_TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
+    jvm.onExit().completeOnTimeout(jvm, timeout.toSeconds(), TimeUnit.SECONDS).join();
     return jvm.destroyForcibly().onExit().join().exitValue() == 0;
   }
 }

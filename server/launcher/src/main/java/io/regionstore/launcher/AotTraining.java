@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.regionstore.client.Admin;
 import io.regionstore.client.RegionInfo;
 import io.regionstore.client.RegionStoreClient;
+import io.regionstore.client.RegionStoreException;
 import io.regionstore.client.Retention;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
@@ -30,6 +31,7 @@ public final class AotTraining {
   private static final String FAMILY = "family";
   private static final int SERIES_COUNT = 24;
   private static final int VALUE_BYTES = 400;
+  private static final Duration REGISTRATION_TIMEOUT = Duration.ofSeconds(30);
 
   private final Admin admin;
   private final Table table;
@@ -83,17 +85,32 @@ public final class AotTraining {
       admin.splitRegion(TABLE, formatPrefix(series).getBytes(UTF_8));
     }
     Polling.waitUntil(
-        Duration.ofSeconds(30), () -> admin.getClusterStatus().regionServers().size() == 2);
+        REGISTRATION_TIMEOUT, () -> admin.getClusterStatus().regionServers().size() == 2);
     for (RegionInfo region : admin.listRegions(TABLE)) {
-      admin.moveRegion(region.id(), TRAINED_SERVER);
+      moveRegion(region, TRAINED_SERVER);
     }
     for (RegionInfo region : admin.listRegions(TABLE)) {
       IntStream.range(0, SERIES_COUNT).forEach(this::sendRequests);
-      admin.moveRegion(region.id(), OTHER_SERVER);
+      moveRegion(region, OTHER_SERVER);
     }
     cluster.signalProcess(OTHER_SERVER, Signal.KILL);
     IntStream.range(0, SERIES_COUNT).forEach(this::sendRequests);
     admin.compactTable(TABLE);
+  }
+
+  /** On busy CPUs the target can be declared dead, and is absent until it has registered again. */
+  private void moveRegion(RegionInfo region, String serverName) {
+    long deadlineNanos = System.nanoTime() + REGISTRATION_TIMEOUT.toNanos();
+    while (true) {
+      try {
+        admin.moveRegion(region.id(), serverName);
+        return;
+      } catch (RegionStoreException exception) {
+        if (!Polling.sleepBeforeNextPoll(deadlineNanos)) {
+          throw exception;
+        }
+      }
+    }
   }
 
   private void sendRequests(int series) {

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class AotCacheTest {
+  private static final Duration HANG_TIMEOUT = Duration.ofMinutes(10);
+
   @Test
   void ignoresCacheOfReplacedJar(@TempDir Path directory) throws IOException {
     Path jar = Files.writeString(directory.resolve("regionstore.jar"), "version 1");
@@ -38,10 +41,11 @@ class AotCacheTest {
     try {
       boolean hasSucceeded =
           new AotCache(directory)
-              .runJvm(AotTraining.class.getName(), cluster.getDirectory().toString());
+              .runJvm(HANG_TIMEOUT, AotTraining.class.getName(), cluster.getDirectory().toString());
 
-      assertThat(directory.resolve("aot-training.log")).content().contains("Replayed");
-      assertThat(hasSucceeded).isTrue();
+      String log = Files.readString(directory.resolve("aot-training.log"));
+      assertThat(log).contains("Replayed");
+      assertThat(hasSucceeded).withFailMessage("the training failed:%n%s", log).isTrue();
     } finally {
       cluster.destroy();
     }
