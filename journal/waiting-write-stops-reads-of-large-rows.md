@@ -12,9 +12,13 @@ A second tester found two gaps in that rule. Responses that were held just befor
 And the rejection was `UNAVAILABLE` for the whole call, so the client took the server for unreachable, and its gets of other rows waited for up to 30 s.
 Now a held response is dropped once its log is out of space, and the rejection is `disk_full`, for each row or page.
 
+A third tester found that gets of a waiting row of 32 MB delayed the shard's small reads by up to 7.3 s. A deferred read kept the LSN of its first attempt, so the rule saw no new entry, and the response was held for 0.5 s.
+Each attempt now starts without an LSN. That is safe, because it consults its rows' entries again, and a flush waits for the log.
+
 **Rejected.** Releasing every reservation before the wait for the log: each shard could then retain a full row with its log entry. A second budget for writes: a read of the waiting row would still hold the first.
 
 **Cost.** A client that reads a waiting row repeats its call until the write is durable.
 
-**Tests.** Both cases of `FullFileServersTest.servesLargeRowWhileLargeWriteHasNoSpace` failed without the fix, and the second without its rule for reads. So did `servesReadsAfterResponsesWereHeldWhenTheDisksFilled` and `rejectsOnlyTheWaitingRowOfAGet`. The testers' scripts pass.
+**Tests.** Both cases of `FullFileServersTest.servesLargeRowWhileLargeWriteHasNoSpace` failed without the fix, and the second without its rule for reads. So did `servesReadsAfterResponsesWereHeldWhenTheDisksFilled`, `rejectsOnlyTheWaitingRowOfAGet` and `rejectsOnlyTheWaitingRowOfADeferredGet`.
+The first and third testers' scripts pass. No rerun of the second's is recorded.
 The test's first versions passed without the fix: a large put is staged before it reserves memory, an unbounded wait outlasted the stall, and one client's gets share a request.

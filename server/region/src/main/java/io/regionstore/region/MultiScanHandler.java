@@ -74,6 +74,7 @@ final class MultiScanHandler {
 
     @Override
     public CompletableFuture<MultiScanResponse> runStep(ReadContext context) {
+      ReadHandler.resetNewestLsn(context);
       MultiScanResponse response = readPages(context);
       int rejectedCount =
           response.getRejectionsList().stream().mapToInt(Rejection::getRowIndexesCount).sum();

@@ -64,6 +64,7 @@ final class ReadHandler {
         request::getSerializedSize,
         ReadHandler::rejectGet,
         context -> {
+          resetNewestLsn(context);
           GetResponse response = readRows(request, keyCount, context);
           return isOnlyOpening(response)
               ? router.rejectRequest(response, response.getRejectionsList())
@@ -84,6 +85,7 @@ final class ReadHandler {
         request::getSerializedSize,
         ReadHandler::rejectScan,
         context -> {
+          resetNewestLsn(context);
           ScanResponse page = readPage(request, context);
           return page.hasRejection()
               ? router.rejectRequest(page, List.of(page.getRejection()))
@@ -265,6 +267,14 @@ final class ReadHandler {
                   }
                 });
     var _ = held.result.whenComplete((_, _) -> check.cancel());
+  }
+
+  /**
+   * Starts an attempt, which consults the memtable entries of all its rows again. The LSN of an
+   * earlier attempt would hide a waiting row from {@link #discardReadIfItAwaitsSpace}.
+   */
+  static void resetNewestLsn(ReadContext context) {
+    context.restoreNewestLsn(0);
   }
 
   /** That wait has no bound, and held responses would exclude the reads of other rows. */

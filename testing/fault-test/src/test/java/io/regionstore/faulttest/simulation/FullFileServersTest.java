@@ -142,11 +142,7 @@ class FullFileServersTest {
     script.put("flushed", flushedValue);
     script.await(script.admin.flushTable(TABLE));
     setFreeBytes(0);
-    CompletableFuture<?> write =
-        script.table.update(
-            RowUpdate.create("large")
-                .withAppend(FAMILY, new byte[] {1}, createValue(120).getBytes(UTF_8))
-                .withAppend(FAMILY, new byte[] {2}, createValue(120).getBytes(UTF_8)));
+    CompletableFuture<?> write = appendToLargeRow();
     runWithoutFreeSpace(Duration.ofSeconds(3));
     List<CompletableFuture<?>> waitingReads =
         Stream.<CompletableFuture<?>>generate(
@@ -169,13 +165,7 @@ class FullFileServersTest {
   @Test
   void rejectsOnlyTheWaitingRowOfAGet() {
     Node owner = script.findOwner("first");
-    GetRequest request =
-        GetRequest.newBuilder()
-            .setTableId(script.getTableId())
-            .setSchemaVersion(script.getSchema().getVersion())
-            .addKeys(ByteString.copyFromUtf8("waiting"))
-            .addKeys(ByteString.copyFromUtf8("first"))
-            .build();
+    GetRequest request = createGetRequest("waiting", "first");
     CompletableFuture<?> write = startWaitingAppend();
     runWithoutFreeSpace(Duration.ofSeconds(3));
 
@@ -186,6 +176,45 @@ class FullFileServersTest {
     assertThat(response.getRejections(0).getReason()).isEqualTo(Rejection.Reason.OVERLOADED);
     assertThat(response.getRejections(0).getRowIndexesList()).containsExactly(0);
     assertThat(response.getRowsList()).extracting(ByteString::isEmpty).containsExactly(true, false);
+  }
+
+  @Test
+  void rejectsOnlyTheWaitingRowOfADeferredGet() {
+    Node owner = script.findOwner("first");
+    GetRequest request = createGetRequest("first", "large");
+    var transport = script.cluster.startClientProcess("caller").getContext().transport();
+    setFreeBytes(0);
+    CompletableFuture<?> write = appendToLargeRow();
+    runWithoutFreeSpace(Duration.ofSeconds(3));
+
+    List<CompletableFuture<GetResponse>> reads =
+        Stream.generate(
+                () ->
+                    transport.call(
+                        owner.getAddress(), DataMethods.GET, request, Duration.ofSeconds(30)))
+            .limit(8)
+            .toList();
+    runWithoutFreeSpace(Duration.ofSeconds(5));
+
+    assertThat(write).isNotDone();
+    assertThat(reads)
+        .extracting(read -> read.resultNow().getRejections(0).getRowIndexesList())
+        .containsOnly(List.of(1));
+  }
+
+  private GetRequest createGetRequest(String... keys) {
+    return GetRequest.newBuilder()
+        .setTableId(script.getTableId())
+        .setSchemaVersion(script.getSchema().getVersion())
+        .addAllKeys(Stream.of(keys).map(ByteString::copyFromUtf8).toList())
+        .build();
+  }
+
+  private CompletableFuture<?> appendToLargeRow() {
+    return script.table.update(
+        RowUpdate.create("large")
+            .withAppend(FAMILY, new byte[] {1}, createValue(120).getBytes(UTF_8))
+            .withAppend(FAMILY, new byte[] {2}, createValue(120).getBytes(UTF_8)));
   }
 
   @Test
