@@ -253,6 +253,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [After many retention changes, one scan gets servers declared dead](retention-changes-make-a-scan-stall-servers.md)
 - [A retried `createSnapshot` recreated a snapshot that was dropped during the call](retried-snapshot-returns-after-drop.md)
 - [A replaced coordinator returned and voted beside its replacement](replaced-coordinator-votes-beside-its-replacement.md)
+- [A replacement coordinator waited for a connection of its dead predecessor](replacement-waits-for-dead-connection.md)
 - [An old coordinator that returns during its move stops the quorum](returning-coordinator-stops-its-move.md)
 - [A verified backup cannot be restored, because the master has grown its schema](revised-rule-history-blocks-restore.md)
 - [A revoked client kept its access through a paused or cut-off process](revoked-client-keeps-access.md)

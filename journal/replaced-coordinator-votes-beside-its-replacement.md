@@ -33,6 +33,7 @@ A later partition gave two leaders with different logs. The manual at first put 
 
 **Cost.** 20 bytes per connection to a leader, and two fields in `generations`. The header uses ZooKeeper's field `authLearner` through reflection.
 If a renewal was stored only by an absent peer and the disk is then lost again, that peer's return can supersede the member, which then needs a restart.
+`DuplicateMemberTest#keepsReplacementAfterReturnOfPeerWithLostRenewal` is the expected failure. The wait for earlier connections at first [had no bound](replacement-waits-for-dead-connection.md).
 
 **Tests.** `DuplicateMemberTest`, with the mutants `superseded-*`. On real processes whose status exchange was blocked, so that the old one could learn nothing, there were two leaders before the fix, and one after it.
 

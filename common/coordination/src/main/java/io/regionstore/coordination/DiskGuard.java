@@ -177,6 +177,7 @@ final class DiskGuard {
     stepsInPhase++;
     stepCount++;
     isAwaitingPeers = false;
+    fence.closeExpiredConnections();
     currentStep =
         Futures.invoke(this::advancePhase)
             .exceptionallyCompose(this::purgeAfterFailure)
@@ -431,6 +432,7 @@ final class DiskGuard {
     zooKeeper.findLogPosition().ifPresent(status::setLogPosition);
     zooKeeper.findRejection().ifPresent(status::setRejection);
     zooKeeper.findTreeState().ifPresent(status::setTreeState);
+    zooKeeper.findLeaderIndex().ifPresent(status::setLeaderIndex);
     return status;
   }
 

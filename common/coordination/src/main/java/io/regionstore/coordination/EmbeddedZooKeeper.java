@@ -171,6 +171,11 @@ final class EmbeddedZooKeeper {
     return findServingPeer().map(member -> member.getTree().describeState());
   }
 
+  /** Returns nothing unless this member serves. */
+  Optional<Integer> findLeaderIndex() {
+    return findServingPeer().map(GuardedPeer::getLeaderIndex).filter(index -> index >= 0);
+  }
+
   /** See {@link GuardedPeer#findProposedPosition}. */
   Optional<LogPosition> findProposedPosition() {
     return findWorkingPeer().flatMap(GuardedPeer::findProposedPosition);

@@ -191,7 +191,10 @@ final class GuardedPeer extends QuorumPeer {
       public void addLearnerHandler(LearnerHandler handler) {
         super.addLearnerHandler(handler);
         try {
-          fence.admitFollower(handler, handler.getSocket());
+          fence.admitFollower(
+              handler,
+              handler.getSocket(),
+              () -> !handler.synced() || !getLearners().contains(handler));
         } catch (IOException exception) {
           throw new UncheckedIOException(exception);
         }

@@ -9,9 +9,13 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.auth.QuorumAuthLearner;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a process out of every quorum once a replacement at its address has renewed its disk.
@@ -19,7 +23,8 @@ import org.apache.zookeeper.server.quorum.auth.QuorumAuthLearner;
  *
  * <p>Each renewal starts a higher incarnation of the member. A member that has stored it accepts no
  * lower one as its follower or leader, and reports the earlier connections that remain. The
- * replacement starts ZooKeeper after a majority of the others has stored it, and has none.
+ * replacement starts ZooKeeper after a majority of the others has stored it, and has none. A leader
+ * admits no follower while it has one, so the superseded process gains no quorum through it.
  *
  * <pre>
  * header = followerIndex:int32 followerIncarnation:int64 minLeaderIncarnation:int64
@@ -28,9 +33,10 @@ import org.apache.zookeeper.server.quorum.auth.QuorumAuthLearner;
  * A follower sends this big-endian header before ZooKeeper's first packet. Thread-safe.
  */
 final class IncarnationFence {
+  private static final Logger LOGGER = LoggerFactory.getLogger(IncarnationFence.class);
   private static final int HEADER_BYTES = Integer.BYTES + 2 * Long.BYTES;
 
-  private record Connection(int peerIndex, long minPeerIncarnation) {}
+  private record Connection(int peerIndex, long minPeerIncarnation, Runnable closeIfExpired) {}
 
   private final Supplier<DiskEpochRecord> recordSupplier;
 
@@ -66,8 +72,12 @@ final class IncarnationFence {
     }
   }
 
-  /** Blocks on the header from {@code socket}, and throws if either side is superseded. */
-  void admitFollower(Thread handler, Socket socket) throws IOException {
+  /**
+   * Blocks on the header from {@code socket}, and throws if either side or a connected peer is
+   * superseded. {@code isExpired} returns whether ZooKeeper has timed out or shut down {@code
+   * handler}.
+   */
+  void admitFollower(Thread handler, Socket socket, BooleanSupplier isExpired) throws IOException {
     var input = new DataInputStream(socket.getInputStream());
     int followerIndex = input.readInt();
     long followerIncarnation = input.readLong();
@@ -87,7 +97,24 @@ final class IncarnationFence {
                     record.getIncarnation(),
                     minLeaderIncarnation));
       }
-      connectionsByThread.put(handler, new Connection(followerIndex, followerIncarnation));
+      List<Integer> supersededIndexes = listSupersededIndexes();
+      if (!supersededIndexes.isEmpty()) {
+        throw new IOException(
+            "coordinator %d is refused while a replaced process of coordinator %d is connected"
+                .formatted(followerIndex + 1, supersededIndexes.getFirst() + 1));
+      }
+      var isClosing = new AtomicBoolean();
+      Runnable closeIfExpired =
+          () -> {
+            if (isExpired.getAsBoolean() && !isClosing.getAndSet(true)) {
+              Thread.ofPlatform()
+                  .daemon()
+                  .name("superseded-close")
+                  .start(() -> abortSocket(socket));
+            }
+          };
+      connectionsByThread.put(
+          handler, new Connection(followerIndex, followerIncarnation, closeIfExpired));
     }
   }
 
@@ -100,6 +127,29 @@ final class IncarnationFence {
 
   /** Returns the peers whose connection was admitted before their known incarnation. */
   List<Integer> listSupersededIndexes() {
+    return listSupersededConnections().stream().map(Connection::peerIndex).toList();
+  }
+
+  /**
+   * Starts to close the expired connections of superseded followers, because ZooKeeper's write of a
+   * snapshot has no timeout. Each is reported until its thread has ended.
+   */
+  void closeExpiredConnections() {
+    listSupersededConnections().forEach(connection -> connection.closeIfExpired().run());
+  }
+
+  private static void abortSocket(Socket socket) {
+    try (socket) {
+      // Otherwise the close of a TLS socket waits for the blocked write.
+      socket.setSoLinger(true, 0);
+      // A close by ZooKeeper may already wait for that write, and would block a second close.
+      socket.shutdownOutput();
+    } catch (IOException exception) {
+      LOGGER.debug("The close of socket={} failed", socket, exception);
+    }
+  }
+
+  private List<Connection> listSupersededConnections() {
     synchronized (connectionsByThread) {
       connectionsByThread.keySet().removeIf(thread -> !thread.isAlive());
       DiskEpochRecord record = recordSupplier.get();
@@ -108,7 +158,6 @@ final class IncarnationFence {
               connection ->
                   connection.minPeerIncarnation()
                       < record.getKnownIncarnationsOrDefault(connection.peerIndex(), 0))
-          .map(Connection::peerIndex)
           .toList();
     }
   }
@@ -118,7 +167,8 @@ final class IncarnationFence {
     synchronized (connectionsByThread) {
       DiskEpochRecord record = recordSupplier.get();
       long minLeaderIncarnation = record.getKnownIncarnationsOrDefault(leaderIndex, 0);
-      connectionsByThread.put(follower, new Connection(leaderIndex, minLeaderIncarnation));
+      connectionsByThread.put(
+          follower, new Connection(leaderIndex, minLeaderIncarnation, () -> {}));
       return ByteBuffer.allocate(HEADER_BYTES)
           .putInt(record.getMemberIndex())
           .putLong(record.getIncarnation())

@@ -43,6 +43,12 @@ final class PeerExchange {
     /** The last response since this process started. */
     @Nullable MemberStatus status;
 
+    /** The number of the call that returned {@link #status}. */
+    long statusCallNumber;
+
+    /** Calls with a higher number were sent after {@link #status} had arrived. */
+    long callCountAtResponse;
+
     /** Why the last call failed, or null if it succeeded or none has ended. */
     volatile @Nullable Throwable failure;
 
@@ -60,6 +66,7 @@ final class PeerExchange {
   private final Supplier<MemberStatus.Builder> memberState;
   private final LeaderApproval leaderApproval;
   private final List<Peer> peers;
+  private long callCount;
 
   PeerExchange(
       Ensemble ensemble,
@@ -101,20 +108,17 @@ final class PeerExchange {
 
   /** Counts the peers that have stored this disk's epoch and incarnation. */
   int countInformedPeers() {
-    return countPeers(
-        status ->
-            status.getKnownDiskEpochs(ensemble.ownIndex()) >= diskEpochs.getDiskEpoch()
-                && status.getKnownIncarnationsOrDefault(ensemble.ownIndex(), 0)
-                    >= diskEpochs.getRecord().getIncarnation());
+    return countPeers(this::isInformed);
   }
 
-  /** Returns whether a peer last reported a connection to an earlier incarnation of this member. */
+  /**
+   * Returns whether a peer last reported a connection to an earlier incarnation of this member, and
+   * the two may be part of a quorum.
+   */
   boolean isPredecessorConnected() {
-    return countPeers(
-            status ->
-                !diskEpochs.isDeclaredLost(status.getMemberIndex())
-                    && status.getSupersededIndexesList().contains(ensemble.ownIndex()))
-        > 0;
+    return peers.stream()
+        .filter(peer -> peer.status != null && reportsPredecessor(peer.status))
+        .anyMatch(peer -> !diskEpochs.isDeclaredLost(peer.index) && !hasMajorityWithout(peer));
   }
 
   /** Returns the response to the last call to the peer, or nothing if that call failed. */
@@ -185,6 +189,31 @@ final class PeerExchange {
     return peers.stream().filter(peer -> peer.index == peerIndex).findAny().orElseThrow();
   }
 
+  private boolean isInformed(MemberStatus status) {
+    return status.getKnownDiskEpochs(ensemble.ownIndex()) >= diskEpochs.getDiskEpoch()
+        && status.getKnownIncarnationsOrDefault(ensemble.ownIndex(), 0)
+            >= diskEpochs.getRecord().getIncarnation();
+  }
+
+  private boolean reportsPredecessor(MemberStatus status) {
+    return status.getSupersededIndexesList().contains(ensemble.ownIndex());
+  }
+
+  /**
+   * Returns whether, after the last response of {@code reporter}, a majority has served under a
+   * leader other than it and the predecessor. A follower of {@code reporter} would share a quorum
+   * with the predecessor, without a connection to it.
+   */
+  private boolean hasMajorityWithout(Peer reporter) {
+    return peers.stream()
+            .filter(peer -> peer.statusCallNumber > reporter.callCountAtResponse)
+            .flatMap(peer -> findCurrentStatus(peer.index).stream())
+            .filter(status -> isInformed(status) && !reportsPredecessor(status))
+            .filter(status -> status.hasLeaderIndex() && status.getLeaderIndex() != reporter.index)
+            .count()
+        > ensemble.getQuorumPeerCount();
+  }
+
   private boolean isOnlyWitness(Peer absent) {
     long minDiskEpoch =
         getDiskEpoch(diskEpochs.getServedDiskEpochs(), absent) - MAX_DISK_EPOCH_SKEW;
@@ -205,12 +234,13 @@ final class PeerExchange {
   @SuppressWarnings("FutureReturnValueIgnored") // peer.failure receives the failure.
   private void callPeer(Peer peer) {
     peer.isCallPending = true;
+    long callNumber = ++callCount;
     sendStatus(peer.index)
         .thenCompose(
             status ->
                 diskEpochs
                     .mergeResponse(peer.index, status)
-                    .thenRun(() -> recordResponse(peer, status)))
+                    .thenRun(() -> recordResponse(peer, callNumber, status)))
         .whenComplete(
             (_, failure) -> {
               peer.isCallPending = false;
@@ -226,8 +256,10 @@ final class PeerExchange {
         ensemble.getTransportAddress(peerIndex), EXCHANGE_STATUS, buildStatus(), CALL_TIMEOUT);
   }
 
-  private void recordResponse(Peer peer, MemberStatus status) {
+  private void recordResponse(Peer peer, long callNumber, MemberStatus status) {
     peer.status = status;
+    peer.statusCallNumber = callNumber;
+    peer.callCountAtResponse = callCount;
     if (status.hasLogPosition()) {
       leaderApproval.recordPosition(peer.index, status.getLogPosition());
     }
