@@ -291,6 +291,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [Undo snapshots filled the quota, and backups, restores and snapshots were rejected](undo-snapshots-block-backups.md)
 - [A drop goes ahead while regions are unavailable, and undrop loses their writes](undrop-loses-writes-of-unavailable-regions.md)
 - [After a purge, `table undrop` restores an older table](undrop-restores-an-older-table.md)
+- [A leader that had missed a replacement admitted both processes](uninformed-leader-admits-replaced-coordinator.md)
 - [One small batch with an unknown family killed the gateway](unknown-family-in-batch-kills-gateway.md)
 - [After a corrected clock jump, failovers give unknown outcomes](unknown-outcomes-after-corrected-clock-jump.md)
 - [After an upgrade from 0.1.0, expired cells count toward the row size limit](upgrade-counts-expired-cells-in-row-size.md)

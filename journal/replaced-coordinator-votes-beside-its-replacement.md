@@ -23,7 +23,7 @@ A later partition gave two leaders with different logs. The manual at first put 
 **Fix.** Each renewal of a disk starts a higher *incarnation* of the member, which the status exchange stores and spreads. Its random bits order two concurrent renewals.
 
 - A follower sends its own incarnation and the leader's known one before ZooKeeper's first packet, and the leader refuses it if either side is superseded (`IncarnationFence`).
-  The connection's own thread reads that header, so a stalled peer does not block the acceptor.
+  The connection's own thread reads that header, so a stalled peer does not block the acceptor. It also has [the incarnations of the other members](uninformed-leader-admits-replaced-coordinator.md).
 - The replacement starts ZooKeeper after a majority of the others has stored its incarnation, and none reports an earlier connection with the old process.
   Every later quorum of the old process would need one of them, so safety does not depend on what that process learns.
 - A running process that learns of a higher incarnation stays unready until its restart. Otherwise the two would displace each other forever.
@@ -31,7 +31,7 @@ A later partition gave two leaders with different logs. The manual at first put 
 
 **Rejected.** A server id per disk would need a restart of every member's ZooKeeper at each replacement. A higher disk epoch alone would race with ZooKeeper's connections.
 
-**Cost.** 20 bytes per connection to a leader, and two fields in `generations`. The header uses ZooKeeper's field `authLearner` through reflection.
+**Cost.** 60 bytes per connection to a leader, and two fields in `generations`. The header uses ZooKeeper's field `authLearner` through reflection.
 If a renewal was stored only by an absent peer and the disk is then lost again, that peer's return can supersede the member, which then needs a restart.
 `DuplicateMemberTest#keepsReplacementAfterReturnOfPeerWithLostRenewal` is the expected failure. The wait for earlier connections at first [had no bound](replacement-waits-for-dead-connection.md).
 

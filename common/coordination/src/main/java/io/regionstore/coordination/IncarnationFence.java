@@ -25,16 +25,19 @@ import org.slf4j.LoggerFactory;
  * lower one as its follower or leader, and reports the earlier connections that remain. The
  * replacement starts ZooKeeper after a majority of the others has stored it, and has none. A leader
  * admits no follower while it has one, so the superseded process gains no quorum through it.
+ * Neither does it admit a follower that knows a higher incarnation of any member than it does.
  *
  * <pre>
  * header = followerIndex:int32 followerIncarnation:int64 minLeaderIncarnation:int64
+ *          knownIncarnation:int64[5]
  * </pre>
  *
  * A follower sends this big-endian header before ZooKeeper's first packet. Thread-safe.
  */
 final class IncarnationFence {
   private static final Logger LOGGER = LoggerFactory.getLogger(IncarnationFence.class);
-  private static final int HEADER_BYTES = Integer.BYTES + 2 * Long.BYTES;
+  private static final int MAX_MEMBER_COUNT = 5;
+  private static final int HEADER_BYTES = Integer.BYTES + (2 + MAX_MEMBER_COUNT) * Long.BYTES;
 
   private record Connection(int peerIndex, long minPeerIncarnation, Runnable closeIfExpired) {}
 
@@ -82,6 +85,10 @@ final class IncarnationFence {
     int followerIndex = input.readInt();
     long followerIncarnation = input.readLong();
     long minLeaderIncarnation = input.readLong();
+    long[] knownIncarnations = new long[MAX_MEMBER_COUNT];
+    for (int index = 0; index < MAX_MEMBER_COUNT; index++) {
+      knownIncarnations[index] = input.readLong();
+    }
     synchronized (connectionsByThread) {
       DiskEpochRecord record = recordSupplier.get();
       long minFollowerIncarnation = record.getKnownIncarnationsOrDefault(followerIndex, 0);
@@ -97,6 +104,7 @@ final class IncarnationFence {
                     record.getIncarnation(),
                     minLeaderIncarnation));
       }
+      checkKnownIncarnations(record, knownIncarnations);
       List<Integer> supersededIndexes = listSupersededIndexes();
       if (!supersededIndexes.isEmpty()) {
         throw new IOException(
@@ -138,6 +146,19 @@ final class IncarnationFence {
     listSupersededConnections().forEach(connection -> connection.closeIfExpired().run());
   }
 
+  /** A leader that has missed a renewal would admit the superseded process to the same quorum. */
+  private static void checkKnownIncarnations(DiskEpochRecord record, long[] minIncarnations)
+      throws IOException {
+    for (int index = 0; index < MAX_MEMBER_COUNT; index++) {
+      long incarnation = record.getKnownIncarnationsOrDefault(index, 0);
+      if (index != record.getMemberIndex() && incarnation < minIncarnations[index]) {
+        throw new IOException(
+            "this leader knows incarnation=%x of coordinator %d, expected at least %x"
+                .formatted(incarnation, index + 1, minIncarnations[index]));
+      }
+    }
+  }
+
   private static void abortSocket(Socket socket) {
     try (socket) {
       // Otherwise the close of a TLS socket waits for the blocked write.
@@ -169,11 +190,15 @@ final class IncarnationFence {
       long minLeaderIncarnation = record.getKnownIncarnationsOrDefault(leaderIndex, 0);
       connectionsByThread.put(
           follower, new Connection(leaderIndex, minLeaderIncarnation, () -> {}));
-      return ByteBuffer.allocate(HEADER_BYTES)
-          .putInt(record.getMemberIndex())
-          .putLong(record.getIncarnation())
-          .putLong(minLeaderIncarnation)
-          .array();
+      ByteBuffer header =
+          ByteBuffer.allocate(HEADER_BYTES)
+              .putInt(record.getMemberIndex())
+              .putLong(record.getIncarnation())
+              .putLong(minLeaderIncarnation);
+      for (int index = 0; index < MAX_MEMBER_COUNT; index++) {
+        header.putLong(record.getKnownIncarnationsOrDefault(index, 0));
+      }
+      return header.array();
     }
   }
 }

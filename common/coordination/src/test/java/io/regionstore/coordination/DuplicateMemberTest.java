@@ -64,6 +64,26 @@ class DuplicateMemberTest extends EnsembleFixture {
     ensemble.runUnguardedMember(2, () -> assertNotServingFor(OBSERVATION_PERIOD, 0, 2));
   }
 
+  /** Member 2 wins the election, and would admit the replaced process of member 1. */
+  @Test
+  void followsNoLeaderThatHasMissedReplacement() throws IOException {
+    ensemble.startMembers(2);
+    ensemble.waitUntilAllServe();
+    ensemble.stopMembers(1);
+    ensemble.wipeDisk(1);
+    ensemble.startMembers(1);
+    ensemble.waitUntilAllServe();
+    ensemble.stopMembers(1);
+    createRecord("/later");
+    ensemble.stopMembers(2);
+    ensemble.updateDiskEpochs(2, DiskEpochRecord.Builder::clearKnownIncarnations);
+
+    ensemble.runUnguardedMember(2, () -> assertNotServingFor(OBSERVATION_PERIOD, 0, 2));
+
+    ensemble.startMembers(1, 2);
+    assertRecovered("/later");
+  }
+
   @Test
   void startsReplacementOnlyAfterReplacedProcessHasLeft() throws IOException {
     runWithConnectedPredecessor(this::assertReplacementDoesNotStart);
@@ -273,6 +293,9 @@ class DuplicateMemberTest extends EnsembleFixture {
     output.writeInt(2, "followerIndex");
     output.writeLong(0, "followerIncarnation");
     output.writeLong(0, "minLeaderIncarnation");
+    for (int index = 0; index < 5; index++) {
+      output.writeLong(0, "knownIncarnation");
+    }
     int protocolVersion = 0x10000;
     byte[] learnerInfo =
         ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
