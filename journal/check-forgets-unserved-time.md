@@ -10,10 +10,13 @@ The master measured the unserved time per owner, so each death and each takeover
 
 `Reconciler` keeps the start of that time by region, until an owner reports the region open or it has no owner.
 
+At first only a live owner's report started it. A second tester showed that `check` was then ok again for 25 s after a server that had been down for 40 s returned, and could not open the region.
+A takeover now passes on the time since the owner's death.
+
 ## Cost and limits
 
 One map entry per unserved region. A new master, or an owner that opens the region and then stalls, starts the 30 s again.
 
 ## Test
 
-`RackPartitionTest.reportsUnservedRegionInCheckWhileItsOwnersRestart` failed without the fix.
+`RackPartitionTest.reportsUnservedRegionInCheckWhileItsOwnersRestart` and `reportsUnservedRegionInCheckAfterTimeWithoutLiveOwner` failed without their fixes.

@@ -135,6 +135,13 @@ final class Reconciler {
         nowNanos - unservedSinceNanosByRegionId.getOrDefault(record.getRegionId(), nowNanos));
   }
 
+  /**
+   * Counts {@code duration} toward {@link #getUnservedDuration} until an owner serves the region.
+   */
+  void recordUnservedDuration(RegionRecord record, Duration duration) {
+    unservedSinceNanosByRegionId.put(record.getRegionId(), term.getNowNanos() - duration.toNanos());
+  }
+
   Map<Long, String> getOpenFailuresByServerId() {
     return Map.copyOf(openFailuresByServerId);
   }

@@ -244,6 +244,7 @@ final class ServerRecovery {
     var records = new ArrayList<RegionRecord>();
     for (RegionRecord record : priorities.selectNextBatch(serverId, isPriorityOnly)) {
       long newOwnerId = newOwnerIds.get(records.size() % newOwnerIds.size());
+      reconciler.recordUnservedDuration(record, getUnservedDuration(record));
       records.add(RecordTransitions.takeOver(record, newOwnerId));
     }
     LOGGER.info("reassigning {} regions of serverId={}", records.size(), serverId);

@@ -96,6 +96,23 @@ class RackPartitionTest {
   }
 
   @Test
+  void reportsUnservedRegionInCheckAfterTimeWithoutLiveOwner() {
+    ScriptedCluster script = startCluster();
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    addFileServers(script).forEach(fileServer -> script.partitionNode(fileServer, servers));
+    servers.forEach(server -> server.getProcess().kill());
+    script.simulation.runFor(Duration.ofSeconds(45));
+
+    servers.forEach(Node::start);
+    script.simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(script.await(script.admin.checkCluster()).violations())
+        .singleElement()
+        .asString()
+        .startsWith("SINGLE_OWNER");
+  }
+
+  @Test
   @Tag("expected-failure")
   void keepsMasterWhoseLogStallsIfStandbySharesPartition() {
     ScriptedCluster script = startCluster();
