@@ -27,6 +27,8 @@ A process now registers the boot and network namespace of a loopback address, an
 **Retries of a gateway.** A third model tester read that a gateway checked a call's rights once, and then retried it with its own credential for up to 2 minutes.
 `CallAuthorization` now repeats the check before each attempt, through the client's `AttemptGuard`. An attempt that was sent before the revocation may still apply.
 `GatewayRevocationTest` failed without that.
+It now accepts an unknown outcome, which an outstanding attempt requires. An independent model tester showed with a mutant that this made it less strict.
+`AttemptGuardTest` requires the exact outcome of both cases for each kind of call, and fails with that mutant.
 
 **Equal default names.** Gateways on one machine have different ports, and so different names. Those on the same loopback address of different machines had one name,
 one record and one heartbeat. With TLS, the default name of such a gateway now ends in `@HOSTNAME`. This was found by reading, and not run on two machines.
