@@ -210,6 +210,9 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [A gateway served one cluster under the rights of another](gateway-enforces-rights-of-another-cluster.md)
 - [A copy of a cluster waited for the original's processes](copy-waits-for-processes-of-original.md)
 - [A gateway was ready before it had read the rights](gateway-is-ready-without-rights.md)
+- [Running processes counted as stopped after the coordinators had moved](moved-coordinators-hide-running-processes.md)
+- [A revocation ignored a gateway after a return to a copy](return-to-copy-hides-a-gateway.md)
+- [A gateway that had exited blocked changes of rights](exited-gateway-blocks-changes-of-rights.md)
 - [Coordinators that returned to an older copy lost the later rows](older-coordinators-lose-later-rows.md)
 - [Oversized regions of one row stop all splits by size on their shard](one-row-regions-starve-splits.md)
 - [A split stalls for over 2 s although every role has its quorum](overlapping-faults-prolong-failure-detection.md)

@@ -4,6 +4,6 @@
 
 **Cause.** A registration ended only the displaced records of another deployment id. A current one remained, and its probe reached the original.
 
-**Fix.** A registration marks those as stopped too. They stay in `node list`, and a heartbeat or registration in the copy makes them count again.
+**Fix.** A change of rights ignores them while the original has a quorum. They stay in `node list`. The first fix marked them as stopped, which [was unsound](moved-coordinators-hide-running-processes.md).
 
 **Test.** `NodePolicyEnforcersTest.ignoresProcessOfOriginalThatCopyOfClusterLacks`.

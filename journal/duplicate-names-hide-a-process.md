@@ -18,7 +18,7 @@ A displaced record must not block changes forever. It ends in these cases:
 | Another process has its address | That process's registration, which follows its bind. A current record gets `is_stopped` instead |
 | Its machine is lost | `node declare-lost NAME@ADDRESS` |
 | A reboot changed the scope of its loopback address | A registration with the same name and host name, and the same address or another boot id |
-| It belongs to the original of a copied cluster | Another deployment id |
+| It belongs to the original of a copied cluster | Another deployment id, [while that deployment has a quorum](moved-coordinators-hide-running-processes.md) |
 
 **Rejected.** A check at registration, and a timeout: neither can distinguish a paused process from the lost machine of one that has moved.
 `declare-lost NAME` for the displaced process: a short outage of a file server's successor would make that declare its disk lost.

@@ -126,7 +126,8 @@ public final class AccessControl {
 
   /**
    * Returns the version of the policy that this process enforces, and as a coordinator has also
-   * copied. Called on the loop.
+   * copied. In other roles it is empty after a failed refresh, because the coordinators may have
+   * returned to a copy, in which that version denotes another policy. Called on the loop.
    */
   public OptionalLong getEnforcedVersion() {
     return localCopies == null ? enforcedVersion : localCopies.getDurableVersion();
@@ -240,6 +241,9 @@ public final class AccessControl {
                 LOGGER.warn("Cannot refresh the rights: {}", Futures.unwrap(failure).getMessage());
               }
               isRefreshFailing = failure != null;
+              if (isRefreshFailing) {
+                enforcedVersion = OptionalLong.empty();
+              }
               return null;
             });
   }

@@ -149,6 +149,19 @@ class AccessControlTest {
   }
 
   @Test
+  void reportsNoVersionWhileRefreshFails() {
+    grantRight(ALL_TABLES, Right.READ);
+    simulation.getCoordination().setAvailable(false);
+    simulation.runFor(TIMEOUT);
+    assertThat(accessControl.getEnforcedVersion()).isEmpty();
+    assertThat(findDenial(DataMethods.GET, createGet(1))).isNull();
+
+    simulation.getCoordination().setAvailable(true);
+    simulation.runFor(TIMEOUT);
+    assertThat(accessControl.getEnforcedVersion()).hasValue(1);
+  }
+
+  @Test
   void majorityOfPolicyCopiesAllowsOnlyRecoveryMethodsWithoutQuorum() {
     simulation.getCoordination().setAvailable(false);
     accessControl.startFetchingPolicyCopies(context.transport());

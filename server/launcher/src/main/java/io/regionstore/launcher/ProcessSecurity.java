@@ -8,6 +8,7 @@ import io.regionstore.coordination.ZooKeeperTls;
 import io.regionstore.monitoring.node.NodePolicyEnforcers;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.GatewaySocket;
 import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.protocol.NodeMethods;
 import io.regionstore.rpc.Address;
@@ -25,6 +26,7 @@ import io.regionstore.runtime.StoreException;
 import io.regionstore.security.AccessControl;
 import io.regionstore.security.CertificateNames;
 import io.regionstore.security.SecuritySettings;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -74,7 +76,8 @@ final class ProcessSecurity {
    * here on, and the result enforces the clients' rights.
    */
   static Optional<AccessControl> listen(
-      ServerConfiguration configuration, NodeIdentity identity, NettyRuntime runtime) {
+      ServerConfiguration configuration, NodeIdentity identity, NettyRuntime runtime)
+      throws IOException {
     Address address = configuration.role().getRpcAddress(configuration.address());
     Credential credential = configuration.credential();
     boolean hasRpcPort = configuration.role() != Role.GATEWAY; // It binds its gRPC port itself.
@@ -99,7 +102,10 @@ final class ProcessSecurity {
                 environment,
                 runtime.getTransport(),
                 store),
-            identity);
+            identity,
+            hasRpcPort
+                ? AddressRules.readGatewaySocket(address)
+                : GatewaySocket.getDefaultInstance());
     var accessControl = new AccessControl(environment, settings, credential, store, enforcers);
     if (hasRpcPort) {
       runtime.listenWithTls(address, credential, accessControl::createGuard);

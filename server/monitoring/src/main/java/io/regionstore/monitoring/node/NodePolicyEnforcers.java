@@ -2,17 +2,21 @@ package io.regionstore.monitoring.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.coordination.DeploymentCheck;
 import io.regionstore.coordination.DeploymentRecord;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.GatewaySocket;
 import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.protocol.NodeRecord;
 import io.regionstore.protocol.NodeRole;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.TrafficClass;
 import io.regionstore.runtime.AsyncLoops;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
@@ -21,8 +25,9 @@ import io.regionstore.runtime.StoreException;
 import io.regionstore.security.PolicyEnforcers;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.TreeSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -34,6 +39,11 @@ import java.util.regex.Pattern;
  * process has taken its name.
  */
 public final class NodePolicyEnforcers implements PolicyEnforcers {
+  /** A master or region server responds with {@link #readDeployment}, which requires a quorum. */
+  static final RpcMethod<Empty, DeploymentRecord> READ_DEPLOYMENT =
+      RpcMethod.ofProtobuf(
+          454, "ReadDeployment", TrafficClass.CONTROL, Empty.parser(), DeploymentRecord.parser());
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration CLEANUP_INTERVAL = Duration.ofSeconds(5);
@@ -44,10 +54,18 @@ public final class NodePolicyEnforcers implements PolicyEnforcers {
   private final ProcessContext context;
   private final EventLoop loop;
   private final NodeIdentity identity;
+  private final GatewaySocket boundSocket;
   private final NodeRegistry registry;
   private final long registrationId;
 
-  public NodePolicyEnforcers(ProcessContext context, NodeIdentity identity) {
+  NodePolicyEnforcers(ProcessContext context, NodeIdentity identity) {
+    this(context, identity, GatewaySocket.getDefaultInstance());
+  }
+
+  /** A server binds {@code boundSocket} before it registers. It is empty for a gateway. */
+  public NodePolicyEnforcers(
+      ProcessContext context, NodeIdentity identity, GatewaySocket boundSocket) {
+    this.boundSocket = boundSocket;
     this.context = context;
     this.identity = identity;
     loop = context.environment().getEventLoop();
@@ -55,24 +73,53 @@ public final class NodePolicyEnforcers implements PolicyEnforcers {
     registrationId = context.environment().getRandom().nextLong();
   }
 
-  @Override
-  public CompletableFuture<Long> registerProcess() {
-    return context
-        .coordinationStore()
+  /** The result has the id 0 if {@code store} has no record. */
+  static CompletableFuture<DeploymentRecord> readDeployment(CoordinationStore store) {
+    return store
         .read(DeploymentCheck.PATH)
         .thenApply(
             stored ->
                 stored
                     .map(DeploymentCheck::parseRecord)
-                    .map(DeploymentRecord::getDeploymentId)
-                    .orElse(0L))
+                    .orElse(DeploymentRecord.getDefaultInstance()));
+  }
+
+  @Override
+  public CompletableFuture<Long> registerProcess() {
+    return readDeployment(context.coordinationStore())
+        .thenApply(DeploymentRecord::getDeploymentId)
         .thenCompose(
             deploymentId ->
-                updateRecordSet(
-                        recordSet ->
-                            recordSet.registerEnforcer(identity, deploymentId, registrationId))
+                checkIsFirstCoordinator()
+                    .thenCompose(
+                        isFirstCoordinator -> storeRegistration(deploymentId, isFirstCoordinator))
                     .thenRun(this::scheduleCleanup)
                     .thenApply(_ -> deploymentId));
+  }
+
+  /**
+   * Whether this process may be the first coordinator to register since all of them were stopped. A
+   * heartbeat has a policy version only after its sender's registration.
+   */
+  private CompletableFuture<Boolean> checkIsFirstCoordinator() {
+    return identity.getRole() == NodeRole.COORDINATOR
+        ? Liveness.fetchFromCoordinators(context)
+            .thenApply(
+                liveness ->
+                    liveness.listHeartbeats(NodeRole.COORDINATOR).stream()
+                        .noneMatch(NodeHeartbeat::hasPolicyVersion))
+        : completedFuture(false);
+  }
+
+  private CompletableFuture<Void> storeRegistration(long deploymentId, boolean isFirstCoordinator) {
+    return updateRecordSet(
+        recordSet -> {
+          if (isFirstCoordinator) {
+            recordSet.clearDeregistrations();
+          }
+          recordSet.markGatewaysStopped(boundSocket);
+          recordSet.registerEnforcer(identity, deploymentId, registrationId);
+        });
   }
 
   @Override
@@ -99,7 +146,7 @@ public final class NodePolicyEnforcers implements PolicyEnforcers {
           CLEANUP_INTERVAL,
           () ->
               Futures.handleOutcome(
-                  registry.updateRecords(this::removeStoppedDuplicates),
+                  registry.updateRecords(this::markStoppedDuplicates),
                   (_, _) -> scheduleCleanup()));
     }
   }
@@ -107,6 +154,7 @@ public final class NodePolicyEnforcers implements PolicyEnforcers {
   private boolean isDisplacedDuplicate(NodeRecord record) {
     return record.getIsDisplaced()
         && !record.getIsDeclaredLost()
+        && !NodeRecordSet.hasExited(record)
         && record.getIdentity().getName().equals(identity.getName());
   }
 
@@ -114,8 +162,8 @@ public final class NodePolicyEnforcers implements PolicyEnforcers {
    * A stopped predecessor would block changes of rights once its machine is unreachable. If it
    * starts after the probe, its registration makes its record current, so this update fails.
    */
-  private CompletableFuture<List<NodeRecord>> removeStoppedDuplicates(List<NodeRecord> records) {
-    var remainingRecords = new ArrayList<>(records);
+  private CompletableFuture<List<NodeRecord>> markStoppedDuplicates(List<NodeRecord> records) {
+    var newRecords = new ArrayList<>(records);
     return AsyncLoops.forEach(
             loop,
             records.stream()
@@ -127,10 +175,12 @@ public final class NodePolicyEnforcers implements PolicyEnforcers {
                     .thenAccept(
                         isStopped -> {
                           if (isStopped) {
-                            remainingRecords.remove(record);
+                            newRecords.set(
+                                records.indexOf(record),
+                                record.toBuilder().setIsStopped(true).build());
                           }
                         }))
-        .thenApply(_ -> remainingRecords);
+        .thenApply(_ -> newRecords);
   }
 
   @Override
@@ -138,13 +188,14 @@ public final class NodePolicyEnforcers implements PolicyEnforcers {
     return pollVersions(policyVersion, loop.getMonotonicNanos() + timeout.toNanos());
   }
 
+  /** Reads the records last, so that they reflect each confirming coordinator's registration. */
   private CompletableFuture<Void> pollVersions(long policyVersion, long deadlineNanos) {
-    return registry
-        .readRecords()
+    return Liveness.fetchFromCoordinators(context)
         .thenCompose(
-            records ->
-                Liveness.fetchFromCoordinators(context)
-                    .thenCompose(liveness -> checkVersions(records, liveness, policyVersion)))
+            liveness ->
+                registry
+                    .readRecords()
+                    .thenCompose(records -> checkVersions(records, liveness, policyVersion)))
         .exceptionallyCompose(
             failure ->
                 loop.getMonotonicNanos() - deadlineNanos < 0
@@ -158,7 +209,7 @@ public final class NodePolicyEnforcers implements PolicyEnforcers {
 
   private CompletableFuture<Void> checkVersions(
       List<NodeRecord> records, Liveness liveness, long policyVersion) {
-    var unconfirmedNames = new TreeSet<String>();
+    var unconfirmedRecords = new ArrayList<NodeRecord>();
     var recordSet = new NodeRecordSet(records);
     recordSet.applyHeartbeats(liveness);
     return AsyncLoops.forEach(
@@ -170,11 +221,23 @@ public final class NodePolicyEnforcers implements PolicyEnforcers {
                     .thenAccept(
                         isConfirmed -> {
                           if (!isConfirmed) {
-                            unconfirmedNames.add(NodeRecordSet.formatName(record));
+                            unconfirmedRecords.add(record);
                           }
                         }))
-        .thenRun(
-            () -> {
+        .thenCompose(
+            _ ->
+                unconfirmedRecords.isEmpty()
+                    ? completedFuture(Set.<Long>of())
+                    : findOtherRunningDeployments(records))
+        .thenAccept(
+            otherDeploymentIds -> {
+              List<String> unconfirmedNames =
+                  unconfirmedRecords.stream()
+                      .filter(record -> !otherDeploymentIds.contains(record.getDeploymentId()))
+                      .map(NodeRecordSet::formatName)
+                      .distinct()
+                      .sorted()
+                      .toList();
               if (!unconfirmedNames.isEmpty()) {
                 throw new StoreException(
                     ErrorCode.UNAVAILABLE,
@@ -182,6 +245,45 @@ public final class NodePolicyEnforcers implements PolicyEnforcers {
                         .formatted(unconfirmedNames));
               }
             });
+  }
+
+  /**
+   * Returns the ids of the other deployments in {@code records} whose coordinators have a quorum.
+   * This cluster is a copy of those. Any other id may be this cluster's own from before a move of
+   * its coordinators, and the processes that registered under it may still serve its tables.
+   */
+  private CompletableFuture<Set<Long>> findOtherRunningDeployments(List<NodeRecord> records) {
+    var deploymentIds = new HashSet<Long>();
+    return readDeployment(context.coordinationStore())
+        .thenCompose(
+            deployment ->
+                AsyncLoops.forEach(
+                    loop,
+                    records.stream()
+                        .filter(
+                            record ->
+                                NodeRecordSet.isSeedOfOtherDeployment(
+                                    record, deployment.getDeploymentId()))
+                        .toList(),
+                    MAX_CONCURRENT_PROBES,
+                    record ->
+                        probeIsDeploymentRunning(record)
+                            .thenAccept(
+                                isRunning -> {
+                                  if (isRunning) {
+                                    deploymentIds.add(record.getDeploymentId());
+                                  }
+                                })))
+        .thenApply(_ -> deploymentIds);
+  }
+
+  private CompletableFuture<Boolean> probeIsDeploymentRunning(NodeRecord record) {
+    Address address = Address.parse(record.getIdentity().getAddress());
+    return context
+        .transport()
+        .call(address, READ_DEPLOYMENT, Empty.getDefaultInstance(), PROBE_TIMEOUT)
+        .thenApply(deployment -> deployment.getDeploymentId() == record.getDeploymentId())
+        .exceptionally(_ -> false);
   }
 
   private CompletableFuture<Boolean> confirmVersion(
@@ -193,7 +295,9 @@ public final class NodePolicyEnforcers implements PolicyEnforcers {
           heartbeat.hasPolicyVersion() && heartbeat.getPolicyVersion() >= policyVersion);
     }
     // A record without an address is that of a process that has never registered.
-    if (record.getIsDeclaredLost() || record.getIsStopped() || node.getAddress().isEmpty()) {
+    if (record.getIsDeclaredLost()
+        || NodeRecordSet.hasExited(record)
+        || node.getAddress().isEmpty()) {
       return completedFuture(true);
     }
     return liveness.isComplete() ? probeIsStopped(record) : completedFuture(false);

@@ -1,8 +1,10 @@
 package io.regionstore.monitoring.node;
 
+import io.regionstore.protocol.GatewaySocket;
 import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.protocol.NodeRecord;
+import io.regionstore.protocol.NodeRoles;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,27 +39,36 @@ final class NodeRecordSet {
     return records.stream().filter(record -> !record.getIsDisplaced()).toList();
   }
 
+  static boolean hasExited(NodeRecord record) {
+    return record.getIsStopped() || record.getIsDeregistered();
+  }
+
+  static boolean isSeedOfOtherDeployment(NodeRecord record, long deploymentId) {
+    return NodeRoles.hostsRegions(record.getIdentity().getRole())
+        && record.getDeploymentId() != 0
+        && record.getDeploymentId() != deploymentId;
+  }
+
   /** Records that the starting process {@code identity} is about to read the policy. */
   void registerEnforcer(NodeIdentity identity, long deploymentId, long registrationId) {
-    boolean isNewIdentity = !findRecord(identity).getIsPolicyEnforcer();
+    NodeRecord previous = findRecord(identity);
+    boolean isNewIdentity = !previous.getIsPolicyEnforcer() || isTombstone(previous);
     setCurrentRecord(
-        findRecord(identity).toBuilder()
+        previous.toBuilder()
             .setIsPolicyEnforcer(true)
             .setDeploymentId(deploymentId)
             .setRegistrationId(registrationId)
             .clearIsAddressReassigned()
             .clearIsDeclaredLost()
+            .clearIsDeregistered()
             .clearIsStopped());
     for (NodeRecord record : listRecords()) {
       NodeIdentity other = record.getIdentity();
       if (other.equals(identity)) {
         continue;
       }
-      // The registry of a copy of the cluster names the original's processes.
-      boolean isOfOtherDeployment =
-          record.getDeploymentId() != 0 && record.getDeploymentId() != deploymentId;
       // The process binds its port before it registers, so that port's earlier owners have exited.
-      if (isOfOtherDeployment || hasSamePort(other, identity)) {
+      if (hasSamePort(other, identity)) {
         markStopped(record);
       } else if (hasSameGatewayAddress(other, identity)) {
         putRecord(record.toBuilder().setIsAddressReassigned(true).build());
@@ -73,14 +84,52 @@ final class NodeRecordSet {
   void deregisterEnforcer(NodeIdentity identity, long registrationId) {
     NodeRecord record = findRecord(identity);
     if (record.getIsPolicyEnforcer() && record.getRegistrationId() == registrationId) {
-      markStopped(record);
+      putRecord(record.toBuilder().setIsDeregistered(true).build());
     }
+  }
+
+  void clearDeregistrations() {
+    currentRecordsByName.replaceAll(
+        (_, record) -> record.toBuilder().clearIsDeregistered().build());
+  }
+
+  /** Records that a server, whose identity has no socket, has bound {@code socket}. */
+  void markGatewaysStopped(GatewaySocket socket) {
+    listRecords().stream()
+        .filter(record -> hasSocket(record.getIdentity(), socket))
+        .forEach(this::markStopped);
+  }
+
+  /**
+   * Removes the tombstones that no stale heartbeat can restore. Those of another deployment remain,
+   * because a copy of a cluster finds its original at their addresses.
+   */
+  void removeTombstones(Liveness liveness) {
+    if (liveness.unresponsiveCoordinators().isEmpty()) {
+      displacedRecordsByIdentity
+          .values()
+          .removeIf(
+              record ->
+                  isTombstone(record)
+                      && !liveness.heartbeatsByIdentity().containsKey(record.getIdentity())
+                      && !isSeedOfOtherDeployment(record, getSuccessorDeploymentId(record)));
+    }
+  }
+
+  private long getSuccessorDeploymentId(NodeRecord record) {
+    return currentRecordsByName
+        .getOrDefault(record.getIdentity().getName(), record)
+        .getDeploymentId();
+  }
+
+  private static boolean isTombstone(NodeRecord record) {
+    return record.getIsDisplaced() && hasExited(record);
   }
 
   /** Whether a registration has ended the record of {@code node}, or would have ended one. */
   boolean isSuperseded(NodeIdentity node) {
     NodeRecord record = findRecord(node);
-    return record.getIsStopped()
+    return hasExited(record)
         || (!record.hasIsPolicyEnforcer()
             && listRecords().stream().anyMatch(successor -> isSupersededBy(node, successor)));
   }
@@ -101,6 +150,7 @@ final class NodeRecordSet {
           findRecord(identity).toBuilder()
               .clearDownSinceMicros()
               .clearIsDeclaredLost()
+              .clearIsDeregistered()
               .clearIsStopped();
       record.setIsPolicyEnforcer(record.getIsPolicyEnforcer() || heartbeat.hasPolicyVersion());
       NodeRecord current = currentRecordsByName.get(identity.getName());
@@ -137,17 +187,13 @@ final class NodeRecordSet {
         currentRecordsByName.put(identity.getName(), record.clearIsDisplaced().build());
     if (previous != null
         && !previous.getIdentity().equals(identity)
-        && mayEnforcePolicy(previous)) {
+        && (mayEnforcePolicy(previous) || hasExited(previous))) {
       putRecord(previous.toBuilder().setIsDisplaced(true).build());
     }
   }
 
   private void markStopped(NodeRecord record) {
-    if (record.getIsDisplaced()) {
-      displacedRecordsByIdentity.remove(record.getIdentity());
-    } else {
-      putRecord(record.toBuilder().setIsStopped(true).build());
-    }
+    putRecord(record.toBuilder().setIsStopped(true).build());
   }
 
   private void putRecord(NodeRecord record) {
@@ -162,7 +208,7 @@ final class NodeRecordSet {
     return (record.getIsPolicyEnforcer() || !record.hasIsPolicyEnforcer())
         && !record.getIdentity().getAddress().isEmpty()
         && !record.getIsDeclaredLost()
-        && !record.getIsStopped();
+        && !hasExited(record);
   }
 
   /**
@@ -171,13 +217,18 @@ final class NodeRecordSet {
    */
   private static boolean hasSamePort(NodeIdentity other, NodeIdentity identity) {
     if (other.hasGatewaySocket()) {
-      return hasSameBoundAddress(other, identity)
-          && other.getGatewaySocket().getScope().equals(identity.getGatewaySocket().getScope());
+      return hasSocket(other, identity.getGatewaySocket());
     }
     return other.getAddress().equals(identity.getAddress())
         && (other.getLoopbackScope().isEmpty()
             ? identity.getLoopbackHostName().isEmpty() || other.getName().equals(identity.getName())
             : other.getLoopbackScope().equals(identity.getLoopbackScope()));
+  }
+
+  private static boolean hasSocket(NodeIdentity node, GatewaySocket socket) {
+    return node.hasGatewaySocket()
+        && node.getGatewaySocket().getBoundAddress().equals(socket.getBoundAddress())
+        && node.getGatewaySocket().getScope().equals(socket.getScope());
   }
 
   /** Whether connections to the gateway {@code other} may reach the machine of {@code identity}. */

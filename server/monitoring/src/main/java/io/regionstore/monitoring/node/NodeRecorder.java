@@ -71,7 +71,7 @@ final class NodeRecorder {
         .thenApply(
             liveness ->
                 applyLiveness(
-                    addClockVoters(records),
+                    addClockVoters(removeTombstones(records, liveness)),
                     heartbeatFilter.filterHeartbeats(records, liveness),
                     context.environment().getWallClockMicros()))
         .thenApply(
@@ -81,6 +81,12 @@ final class NodeRecorder {
               eventDetector.observeRecords(currentRecords);
               return newRecords;
             });
+  }
+
+  private static List<NodeRecord> removeTombstones(List<NodeRecord> records, Liveness liveness) {
+    var recordSet = new NodeRecordSet(records);
+    recordSet.removeTombstones(liveness);
+    return recordSet.listRecords();
   }
 
   /**

@@ -86,6 +86,9 @@ public final class NodeServices {
               transport, listCoordinatorRpcAddresses(context.settings()), heartbeat);
           return completedFuture(Empty.getDefaultInstance());
         });
+    transport.serve(
+        NodePolicyEnforcers.READ_DEPLOYMENT,
+        _ -> NodePolicyEnforcers.readDeployment(context.coordinationStore()));
     if (service instanceof Master master) {
       transport.serve(
           NodeMethods.GET_CACHED_NODE_REGISTRY,

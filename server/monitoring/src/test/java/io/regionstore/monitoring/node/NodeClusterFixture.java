@@ -70,6 +70,7 @@ abstract class NodeClusterFixture {
   final Map<String, ClusterHistory> historiesByName = new HashMap<>();
   final Map<String, Long> policyVersionsByName = new HashMap<>();
   final Set<String> invalidCertificateNames = new HashSet<>();
+  final Set<String> unregisteredNames = new HashSet<>();
   RegionStoreClient client;
   AsyncAdmin admin;
   private boolean hasQuorum = true;
@@ -143,7 +144,10 @@ abstract class NodeClusterFixture {
             .setAddress(address.toString())
             .build(),
         service,
-        () -> OptionalLong.of(policyVersionsByName.getOrDefault(nodeName, 0L)),
+        () ->
+            unregisteredNames.contains(nodeName)
+                ? OptionalLong.empty()
+                : OptionalLong.of(policyVersionsByName.getOrDefault(nodeName, 0L)),
         role == NodeRole.GATEWAY
             ? List.of(Simulation.getDefaultAddress("master-1"))
             : NodeServices.listCoordinatorRpcAddresses(SETTINGS),

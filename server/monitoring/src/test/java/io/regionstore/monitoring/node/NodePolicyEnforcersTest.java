@@ -180,17 +180,15 @@ class NodePolicyEnforcersTest extends NodeClusterFixture {
 
   @Test
   void ignoresProcessesOfOriginalInCopyOfCluster() {
-    var original = new NodeRecordSet(List.of());
-    original.registerEnforcer(
-        createIdentity("gateway-1", "original"), /* deploymentId= */ 1, /* registrationId= */ 1);
-    var copy = new NodeRecordSet(original.listRecords());
-    NodeIdentity identity = createIdentity("gateway-1", "copy");
+    serveDeployment(registerOriginalAndChangeDeployment(), /* deploymentId= */ 1);
+    startRegisteredGateway("gateway-2", "gateway-1");
+    policyVersionsByName.put("gateway-2", 1L);
 
-    original.registerEnforcer(identity, /* deploymentId= */ 1, /* registrationId= */ 2);
-    copy.registerEnforcer(identity, /* deploymentId= */ 2, /* registrationId= */ 2);
+    assertThatNoException().isThrownBy(() -> awaitVersion(1));
 
-    assertThat(original.listRecords()).hasSize(2);
-    assertThat(copy.listRecords()).extracting(NodeRecord::getIdentity).containsExactly(identity);
+    processesByName.get("gateway-2").pause();
+    runForSeconds(5);
+    assertThatThrownBy(() -> awaitVersion(1)).hasMessageContaining("[gateway-1]");
   }
 
   @ParameterizedTest
@@ -395,22 +393,92 @@ class NodePolicyEnforcersTest extends NodeClusterFixture {
 
   @Test
   void ignoresProcessOfOriginalThatCopyOfClusterLacks() {
-    NODE_NAMES.forEach(name -> policyVersionsByName.put(name, 1L));
-    ProcessContext context = simulation.startProcess("gateway-1").getContext();
-    CoordinationStore store = context.coordinationStore();
-    DeploymentRecord.Builder deployment = DeploymentRecord.newBuilder();
-    await(store.create(DeploymentCheck.PATH, deployment.setDeploymentId(1).build().toByteArray()));
-    registerIdentity(context, createIdentity("gateway-1", "gateway-1"));
+    // The original's master is stopped while the copy starts.
+    registerOriginalAndChangeDeployment().kill();
+    registerNode("master-1", NodeRole.MASTER);
+    runForSeconds(15);
+    serveDeployment(simulation.startProcess("original-master"), /* deploymentId= */ 1);
+
+    assertThatNoException().isThrownBy(() -> awaitVersion(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForProcessesThatRegisteredBeforeMoveOfCoordinators(boolean canReachCoordinators) {
+    SimulatedProcess master = registerOriginalAndChangeDeployment();
+    if (canReachCoordinators) {
+      serveDeployment(master, /* deploymentId= */ 2);
+    }
+    registerNode("master-1", NodeRole.MASTER);
+
+    assertThatThrownBy(() -> awaitVersion(1))
+        .hasMessageContaining("[gateway-1, master-1@" + master.getAddress() + "]");
+  }
+
+  @Test
+  void trustsDeregistrationUntilAllCoordinatorsRestartAtOnce() {
+    stopGateway(startGateway("gateway-1", createIdentity("gateway-1", "gateway-1")));
+    // A return to a copy discards this process's registration.
+    SimulatedProcess successor = simulation.startProcess("gateway-1");
+    COORDINATORS.forEach(name -> restartCoordinators(List.of(name)));
+    assertThatNoException().isThrownBy(() -> awaitVersion(1));
+
+    restartCoordinators(COORDINATORS);
     assertThatThrownBy(() -> awaitVersion(1)).hasMessageContaining("[gateway-1]");
 
-    await(
-        store.compareAndSet(
-            DeploymentCheck.PATH,
-            /* expectedVersion= */ 0,
-            deployment.setDeploymentId(2).build().toByteArray()));
-    startRegisteredGateway("gateway-2", "gateway-2");
-    policyVersionsByName.put("gateway-2", 1L);
+    successor.kill();
+    assertThatNoException().isThrownBy(() -> awaitVersion(1));
+  }
 
+  @Test
+  @Tag("expected-failure")
+  void waitsForGatewayThatRestoredRegistryLacks() {
+    NodeRegistry registry = createRegistry();
+    List<NodeRecord> copiedRecords = await(registry.readRecords());
+    startGateway("gateway-1", createIdentity("gateway-1", "gateway-1")).process().pause();
+    runForSeconds(10);
+    await(registry.updateRecords(_ -> completedFuture(copiedRecords)));
+    restartCoordinators(COORDINATORS);
+
+    Throwable failure = catchThrowable(() -> awaitVersion(1));
+
+    assertThatThrownBy(() -> assertThat(failure).hasMessageContaining("[gateway-1]"))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ignoresDeregisteredGatewayWhoseSuccessorHasAnotherAddress(boolean hasOverlap) {
+    StartedGateway first = startGateway("first", createIdentity("gateway-1", "first"));
+    if (!hasOverlap) {
+      stopGateway(first);
+    }
+    startGateway("second", createIdentity("gateway-1", "second"));
+    if (hasOverlap) {
+      stopGateway(first);
+    }
+    simulation.getNetwork().isolate(first.process().getAddress());
+    runForSeconds(10);
+
+    assertThatNoException().isThrownBy(() -> awaitVersion(1));
+    assertThat(await(createRegistry().readRecords())).noneMatch(NodeRecord::getIsDisplaced);
+  }
+
+  @Test
+  void ignoresGatewayWhoseAddressServerBindsOnlyOnSameMachine() {
+    NodeIdentity gateway = createSocketIdentity("gateway-1", "region-server-2", "a", "1 net");
+    startGateway("gateway-1", gateway).process().kill();
+    ProcessContext context = processesByName.get("region-server-2").getContext();
+    NodeIdentity server = createNodeIdentity("region-server-2", NodeRole.REGION_SERVER);
+    GatewaySocket socket = gateway.getGatewaySocket();
+
+    await(
+        new NodePolicyEnforcers(context, server, socket.toBuilder().setScope("2 net").build())
+            .registerProcess());
+    runForSeconds(10);
+    assertThatThrownBy(() -> awaitVersion(1)).hasMessageContaining("[gateway-1]");
+
+    await(new NodePolicyEnforcers(context, server, socket).registerProcess());
     assertThatNoException().isThrownBy(() -> awaitVersion(1));
   }
 
@@ -428,6 +496,67 @@ class NodePolicyEnforcersTest extends NodeClusterFixture {
 
     assertThatThrownBy(() -> assertThat(failure).hasMessageContaining("[gateway-1]"))
         .isInstanceOf(AssertionError.class);
+  }
+
+  /** Registers gateway-1 and the returned master under deployment id 1, and then stores id 2. */
+  private SimulatedProcess registerOriginalAndChangeDeployment() {
+    NODE_NAMES.forEach(name -> policyVersionsByName.put(name, 1L));
+    SimulatedProcess master = simulation.startProcess("original-master");
+    CoordinationStore store = master.getContext().coordinationStore();
+    await(store.create(DeploymentCheck.PATH, createDeployment(1).toByteArray()));
+    registerProcess("gateway-1", createIdentity("gateway-1", "gateway-1"));
+    registerIdentity(
+        master.getContext(),
+        createIdentity("master-1", "original-master").toBuilder().setRole(NodeRole.MASTER).build());
+    await(
+        store.compareAndSet(
+            DeploymentCheck.PATH, /* expectedVersion= */ 0, createDeployment(2).toByteArray()));
+    return master;
+  }
+
+  private static DeploymentRecord createDeployment(long deploymentId) {
+    return DeploymentRecord.newBuilder().setDeploymentId(deploymentId).build();
+  }
+
+  private static void serveDeployment(SimulatedProcess process, long deploymentId) {
+    process
+        .getContext()
+        .transport()
+        .serve(
+            NodePolicyEnforcers.READ_DEPLOYMENT,
+            _ -> completedFuture(createDeployment(deploymentId)));
+  }
+
+  private void restartCoordinators(List<String> names) {
+    names.forEach(this::killNode);
+    unregisteredNames.addAll(names);
+    runForSeconds(1);
+    names.forEach(this::startNode);
+    runForSeconds(1);
+    for (String name : names) {
+      registerNode(name, NodeRole.COORDINATOR);
+      unregisteredNames.remove(name);
+      runForSeconds(2);
+    }
+  }
+
+  private void registerNode(String nodeName, NodeRole role) {
+    registerIdentity(
+        processesByName.get(nodeName).getContext(), createNodeIdentity(nodeName, role));
+  }
+
+  private static NodeIdentity createNodeIdentity(String nodeName, NodeRole role) {
+    return createIdentity(nodeName, nodeName).toBuilder().setRole(role).build();
+  }
+
+  private void stopGateway(StartedGateway gateway) {
+    await(gateway.enforcers().deregisterProcess());
+    gateway.process().kill();
+  }
+
+  private NodeRegistry createRegistry() {
+    return new NodeRegistry(
+        simulation.startProcess("registry-client").getContext().coordinationStore());
   }
 
   private void closePorts(String... hosts) {
@@ -463,8 +592,7 @@ class NodePolicyEnforcersTest extends NodeClusterFixture {
   }
 
   private void storeRecordOfEarlierRelease(NodeIdentity identity) {
-    var registry =
-        new NodeRegistry(simulation.startProcess("old-master").getContext().coordinationStore());
+    NodeRegistry registry = createRegistry();
     NodeRecord record = NodeRecord.newBuilder().setIdentity(identity).build();
     await(
         registry.updateRecords(

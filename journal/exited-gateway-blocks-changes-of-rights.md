@@ -1,0 +1,12 @@
+# A gateway that had exited blocked changes of rights
+
+**Found by** an independent model tester. `security grant` failed after 22 s, and named a gateway that no longer ran.
+
+| trigger | cause | fix | test in `NodePolicyEnforcersTest` |
+| --- | --- | --- | --- |
+| SIGTERM, and a successor at another address within 3 s | The deregistered record was deleted, and its last heartbeat recreated it | A displaced record stays as a tombstone until all coordinators respond without its heartbeat | `ignoresDeregisteredGatewayWhoseSuccessorHasAnotherAddress` |
+| A region server bound a killed gateway's port | Only gateways knew their boot and network namespace, so it counted as another machine | A server's registration compares its own RPC socket with the gateways' | `ignoresGatewayWhoseAddressServerBindsOnlyOnSameMachine` |
+
+**Cost.** Tombstones accumulate in `/nodes` while a coordinator is down, within the limit of 1,000 down processes.
+
+**Limit.** A killed gateway whose port becomes a ZooKeeper or HTTP port still needs `node declare-lost`.
