@@ -226,6 +226,9 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [The drain of a partitioned server never ended](drain-of-partitioned-server-never-ends.md)
 - [A stalled drain fenced a serving server whose log no new owner could reach](stalled-drain-fences-a-serving-server.md)
 - [A working master resigned for a standby with the same partition](master-resigns-for-partitioned-standby.md)
+- [The restart of a partitioned standby made the working master resign](master-resigns-for-starting-standby.md)
+- [A drain moved a serving region to a target that could not read its files](drain-moves-region-away-from-its-files.md)
+- [While every log waited for disk space, a dead server's regions got no owner](waiting-logs-prevent-takeover.md)
 - [`check` forgot a region's unserved time at each new owner](check-forgets-unserved-time.md)
 - [Congested file servers get healthy region servers fenced](congestion-gets-healthy-servers-fenced.md)
 - [Pauses of all processes got the loaded server fenced](shared-pauses-fence-loaded-server.md)

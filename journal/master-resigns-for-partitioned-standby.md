@@ -9,7 +9,7 @@ Region servers that reached more file servers counted as evidence that the stand
 
 ## Fix
 
-A standby's probes name the file servers that it misses. A failed fence ends a term only if a standby reaches one that the master misses.
+A standby's probes name the file servers that it [reaches](master-resigns-for-starting-standby.md). A failed fence ends a term only if a standby reaches one that the master misses.
 One region server counts as most only if a standby misses at most one file server, or no more than that server.
 
 ## Cost and limits

@@ -228,7 +228,13 @@ final class Balancer {
     }
     var sharedPlacement = new Placement(state, targets);
     for (ServerSession source : sources) {
-      List<ServerSession> sourceTargets = drainFailures.selectTargets(source.getId(), targets);
+      List<ServerSession> sourceTargets =
+          drainFailures.selectTargets(
+              source.getId(),
+              targets.stream().filter(target -> monitor.canDrainTo(source, target)).toList());
+      if (sourceTargets.isEmpty()) {
+        continue;
+      }
       Placement placement =
           sourceTargets.size() == targets.size()
               ? sharedPlacement

@@ -137,6 +137,11 @@ final class FailureDetector {
     return millisByPeerId;
   }
 
+  boolean isResponsive(long peerId) {
+    Peer peer = peersById.get(peerId);
+    return peer != null && peer.isJoined && !isSuspect(peer);
+  }
+
   /** Returns whether the peer has responded recently and its log progresses. */
   boolean isHealthy(long peerId) {
     Peer peer = peersById.get(peerId);

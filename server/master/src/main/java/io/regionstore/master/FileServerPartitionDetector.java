@@ -68,8 +68,41 @@ final class FileServerPartitionDetector {
     return connectedServers.isEmpty() ? servers : connectedServers;
   }
 
+  /** Returns whether {@code server} misses no file server that is operational for this master. */
+  boolean reachesFileServersOfMaster(ServerSession server) {
+    return fileServers.get().stream()
+        .filter(RemoteServer::isOperational)
+        .noneMatch(it -> server.missedFileServerNames.contains(it.getName()));
+  }
+
   boolean needsDrain(long serverId) {
     return drainedIds.contains(serverId);
+  }
+
+  /**
+   * Returns whether {@code target} reaches a replica of every file that {@code source} can read or
+   * write. A flush has at most one replica per failure domain that {@code source} reaches. A file
+   * server that the report of {@code target} does not account for counts as missed.
+   */
+  boolean canReadFilesOf(ServerSession target, ServerSession source) {
+    List<RemoteServer> knownFileServers = fileServers.get();
+    int missedCount =
+        Math.max(
+            target.missedFileServerNames.size(),
+            knownFileServers.size() - target.operationalFileServers.getLastCount());
+    long missedOnlyByTargetCount =
+        missedCount
+            - target.missedFileServerNames.stream()
+                .filter(source.missedFileServerNames::contains)
+                .count();
+    long sourceDomainCount =
+        knownFileServers.stream()
+            .filter(it -> !source.missedFileServerNames.contains(it.getName()))
+            .map(RemoteServer::getFailureDomain)
+            .distinct()
+            .count();
+    return missedOnlyByTargetCount == 0
+        || (missedCount < FileRecords.REPLICA_COUNT && missedOnlyByTargetCount < sourceDomainCount);
   }
 
   /** Returns the ids of the {@code servers} that own regions and must be fenced. */

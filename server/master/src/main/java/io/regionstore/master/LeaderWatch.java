@@ -2,6 +2,7 @@ package io.regionstore.master;
 
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.client.FileServiceClient;
+import io.regionstore.fileservice.client.RemoteServer;
 import io.regionstore.master.FailoverProbes.LeaderReport;
 import io.regionstore.metadata.MasterRegistry;
 import io.regionstore.protocol.ClusterInfo;
@@ -110,7 +111,12 @@ final class LeaderWatch {
     loop.schedule(probeInterval, this::runRound);
     WatchRequest request =
         WatchRequest.newBuilder()
-            .addAllMissedFileServerNames(fileService.getDirectory().listMissedServerNames())
+            .setReportsFileServers(true)
+            .addAllOperationalFileServerNames(
+                fileService.getDirectory().getServers().stream()
+                    .filter(RemoteServer::isOperational)
+                    .map(RemoteServer::getName)
+                    .toList())
             .build();
     Futures.handleOutcome(
         callLeader(MasterElection.WATCH_MASTER, request),

@@ -201,7 +201,7 @@ final class MasterElection {
     }
     ClusterInfo.Builder response = getClusterInfo().toBuilder();
     if (role instanceof Active(var master)) {
-      master.monitor.getStandbyReports().recordReport(request.getMissedFileServerNamesList());
+      master.monitor.getStandbyReports().recordReport(request, master.fileService.getDirectory());
       response.putAllUnresponsiveMillisByServerId(master.monitor.getUnresponsiveMillisByServerId());
       response.setTimeoutExtensionMillis((int) master.getTimeoutExtension().toMillis());
       response.setNeedsSuccessor(

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -83,6 +84,7 @@ final class ServerMonitor {
   private final RecentRegionIds locatedRegionIds =
       new RecentRegionIds(TakeoverPriorities.MAX_REGION_COUNT);
   private long lastJoinNanos;
+  private BooleanSupplier hasFullLogDisks = () -> false;
 
   /** The dead servers that can still acknowledge requests, each with its last known map version. */
   private final Map<Long, Long> mapVersionsByUnfencedId = new TreeMap<>();
@@ -120,6 +122,7 @@ final class ServerMonitor {
     diskStalls.watchFileServers(probes.getFileService().getDirectory());
     logStalls.watchFileServers(probes.getFileService().getDirectory(), term.getNowNanos());
     certificates.watchFileServers(probes.getFileService().getDirectory());
+    hasFullLogDisks = probes.getFileService()::hasFullLogDisks;
     for (ServerRecord server : store.getState().getServers()) {
       addSession(server).isFromEarlierTerm = true;
       detector.addUnresponsiveTime(
@@ -192,6 +195,19 @@ final class ServerMonitor {
         InvalidCertificateDetector.preferValidCertificates(listHealthyServers()));
   }
 
+  /**
+   * Returns the assignable servers. If there is none and the disks are full, returns those whose
+   * stall no partition explains: a region opens and serves reads without an append.
+   */
+  List<ServerSession> listTakeoverTargets() {
+    List<ServerSession> servers = listAssignableServers();
+    if (!servers.isEmpty() || !hasFullLogDisks.getAsBoolean()) {
+      return servers;
+    }
+    return InvalidCertificateDetector.preferValidCertificates(
+        listResponsiveServers().stream().filter(partitions::reachesFileServersOfMaster).toList());
+  }
+
   /** Returns the servers whose regions must all move: stopping ones, and some partitioned ones. */
   List<ServerSession> listServersToDrain() {
     return listJoinedServers().stream()
@@ -203,8 +219,18 @@ final class ServerMonitor {
     return listJoinedServers().stream().filter(it -> partitions.needsDrain(it.getId())).toList();
   }
 
+  /** A stopping server loses its regions in any case, so it may use every target. */
+  boolean canDrainTo(ServerSession source, ServerSession target) {
+    return source.isDraining || partitions.canReadFilesOf(target, source);
+  }
+
   /** Returns the joined servers that are healthy and whose process is not draining, in id order. */
   private List<ServerSession> listHealthyServers() {
+    return listResponsiveServers().stream().filter(it -> detector.isHealthy(it.getId())).toList();
+  }
+
+  /** As {@link #listHealthyServers}, but includes the servers whose logs are stalled. */
+  private List<ServerSession> listResponsiveServers() {
     Set<String> drainingAddresses =
         sessionsById.values().stream()
             .filter(session -> session.isDraining)
@@ -212,7 +238,7 @@ final class ServerMonitor {
             .collect(Collectors.toSet());
     return listJoinedServers().stream()
         .filter(session -> !drainingAddresses.contains(session.record.getAddress()))
-        .filter(session -> detector.isHealthy(session.getId()))
+        .filter(session -> detector.isResponsive(session.getId()))
         .filter(session -> !connectivity.isIsolated(session.getId()))
         .toList();
   }

@@ -1,9 +1,12 @@
 package io.regionstore.master;
 
+import io.regionstore.fileservice.client.RemoteServer;
+import io.regionstore.fileservice.client.ServerDirectory;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -20,8 +23,15 @@ final class StandbyReports {
     retention = term.getSetting(MasterSettings.FAILURE_TIMEOUT);
   }
 
-  void recordReport(List<String> missedNames) {
+  /** A server in {@code directory} that the standby has not discovered yet counts as missed. */
+  void recordReport(WatchRequest request, ServerDirectory directory) {
     removeExpiredReports();
+    Set<String> operationalNames = Set.copyOf(request.getOperationalFileServerNamesList());
+    List<String> missedNames =
+        FileServerPartitionDetector.listKnownFileServers(directory).stream()
+            .map(RemoteServer::getName)
+            .filter(name -> request.getReportsFileServers() && !operationalNames.contains(name))
+            .toList();
     receiveNanosByMissedNames.put(missedNames, term.getNowNanos());
   }
 

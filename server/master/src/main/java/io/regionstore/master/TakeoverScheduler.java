@@ -71,7 +71,7 @@ final class TakeoverScheduler {
     if (requestsByServerId.isEmpty()) {
       return;
     }
-    List<ServerSession> servers = monitor.listAssignableServers();
+    List<ServerSession> servers = monitor.listTakeoverTargets();
     long nowNanos = term.getNowNanos();
     boolean isClusterStarting =
         servers.size() < deadOwnerCount

@@ -297,6 +297,11 @@ public final class FileServiceClient implements FileService {
         && listServersBlockingMetadata().isEmpty();
   }
 
+  /** Returns whether full disks leave fewer than two failure domains that admit writes. */
+  public boolean hasFullLogDisks() {
+    return !listBlockingServers(it -> it.estimateLogSpace().getAdmissibleBytes() >= 0).isEmpty();
+  }
+
   private List<String> listBlockingServers(Predicate<RemoteServer> hasSpace) {
     Map<Boolean, List<RemoteServer>> serversByAcceptance =
         directory.getServers().stream()

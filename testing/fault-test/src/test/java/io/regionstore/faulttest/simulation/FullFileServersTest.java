@@ -163,6 +163,31 @@ class FullFileServersTest {
   }
 
   @Test
+  void reassignsRegionsWhileEverySurvivingLogWaitsForSpace() {
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    for (Node server : servers) {
+      script.splitAt(server.getName());
+      script.moveRegion(server.getName(), server);
+    }
+    script.put("logged", "value");
+    // The reserve suffices for the metadata log, but not for the entry of any of these writes.
+    setFreeBytes(0);
+    var writes =
+        servers.stream()
+            .map(server -> script.table.put(server.getName(), FAMILY, "q", createValue(80)))
+            .toList();
+    runWithoutFreeSpace(Duration.ofSeconds(15));
+
+    script.findOwner("first").getProcess().kill();
+
+    assertThat(script.get("first")).contains("value");
+    assertThat(script.get("logged")).contains("value");
+    assertThat(writes).noneMatch(CompletableFuture::isDone);
+    setFreeBytes(1 << 30);
+    writes.forEach(script::await);
+  }
+
+  @Test
   void rejectsOnlyTheWaitingRowOfAGet() {
     Node owner = script.findOwner("first");
     GetRequest request = createGetRequest("waiting", "first");

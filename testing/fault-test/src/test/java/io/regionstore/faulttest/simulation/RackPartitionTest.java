@@ -11,6 +11,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The link between two racks fails, while the coordinators and clients reach both. */
@@ -44,9 +45,58 @@ class RackPartitionTest {
     script.put("a", "new value");
   }
 
+  /** The region servers reach each other. A move would flush to the first rack's file servers. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void keepsMasterIfStandbySharesPartition(int partitionedServerCount) {
+  @ValueSource(booleans = {false, true})
+  void defersDrainUntilTargetReachesFlushedFiles(boolean restartsTarget) {
+    ScriptedCluster script = startCluster();
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    Node source = servers.getFirst();
+    addFileServers(script);
+    List<Node> fileServers = script.cluster.getNodes(Node.Role.FILE_SERVER);
+    for (Node fileServer : fileServers.subList(0, 2)) {
+      script.partitionNode(fileServer, servers.subList(1, 3));
+      script.partitionNode(fileServer, fileServers.subList(2, 6));
+    }
+    script.partitionNode(source, fileServers.subList(2, 6));
+    script.simulation.runFor(Duration.ofSeconds(30));
+    if (restartsTarget) {
+      servers.getLast().getProcess().kill();
+      servers.getLast().start();
+    }
+    script.simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(script.findOwner("a")).isEqualTo(source);
+    assertThat(script.get("a")).contains("value");
+
+    // Each target still misses one of the two file servers that the source reaches.
+    script.simulation.getNetwork().healAll();
+    script.partitionNode(source, fileServers.subList(2, 6));
+    servers.subList(1, 3).forEach(it -> script.partitionNode(it, fileServers.subList(1, 3)));
+    script.simulation.runFor(Duration.ofSeconds(90));
+
+    assertThat(script.findOwner("a")).isNotEqualTo(source);
+    assertThat(script.get("a")).contains("value");
+  }
+
+  @Test
+  void drainsToTargetsThatReachOneOfThreeReplicas() {
+    ScriptedCluster script = startCluster();
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    addFileServers(script);
+    List<Node> fileServers = script.cluster.getNodes(Node.Role.FILE_SERVER);
+
+    script.partitionNode(servers.getFirst(), fileServers.subList(3, 6));
+    servers.subList(1, 3).forEach(it -> script.partitionNode(it, fileServers.subList(0, 2)));
+    script.simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(script.findOwner("a")).isNotEqualTo(servers.getFirst());
+    assertThat(script.get("a")).contains("value");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "1, true", "2, true"})
+  void keepsMasterIfStandbySharesPartition(int partitionedServerCount, boolean restartsStandby) {
     ScriptedCluster script = startCluster();
     SimulatedCluster cluster = script.cluster;
     List<Node> servers = cluster.getNodes(Node.Role.REGION_SERVER);
@@ -63,6 +113,13 @@ class RackPartitionTest {
     }
     owner.getProcess().kill();
     script.simulation.runFor(Duration.ofSeconds(45));
+    for (Node node : cluster.getNodes(Node.Role.MASTER)) {
+      if (restartsStandby && !node.equals(master)) {
+        node.getProcess().kill();
+        node.start();
+        script.simulation.runFor(Duration.ofSeconds(15));
+      }
+    }
 
     assertThat(script.listRegions()).hasSize(1);
     assertThat(cluster.getActiveMaster()).isEqualTo(master);
