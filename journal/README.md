@@ -250,6 +250,8 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [A requested split at an existing boundary was merged away](requested-split-at-existing-boundary-is-merged.md)
 - [A plain restart expires the cells of a restored table](restart-expires-restored-cells.md)
 - [On nearly full disks, a region server's restart stopped the reads of all its tables](restart-on-full-disks-stops-reads.md)
+- [On low disks, the metadata region's full memtable stopped every commit](unflushed-metadata-stops-purge.md)
+- [On full disks, a split or move stopped the reads of its range](split-on-full-disks-stops-reads.md)
 - [After a downtime, a restarted region server rejects increments of later counters](restarted-server-rejects-increments.md)
 - [A restore failed in an outage that was shorter than its timeout](restore-fails-within-its-timeout.md)
 - [A restore loses live cells that its source table keeps](restore-loses-cells-that-source-keeps.md)

@@ -42,6 +42,11 @@ public interface FileService {
     return false;
   }
 
+  /** Returns whether too few file servers have space for the appends of region servers' logs. */
+  default boolean lacksRegionLogSpace() {
+    return false;
+  }
+
   /**
    * Returns exactly {@code length} verified bytes of a sealed file. Fails with {@code NOT_FOUND} if
    * the file was deleted.

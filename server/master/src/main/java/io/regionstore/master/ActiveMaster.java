@@ -90,7 +90,7 @@ final class ActiveMaster {
     checker =
         new ConsistencyChecker(
             term, stores, recovery, splitResolver, merges, fileService, logService, repairer);
-    checkScheduler = new CheckScheduler(store, fileService, checker::checkCluster);
+    checkScheduler = new CheckScheduler(store, metadataRegion, fileService, checker::checkCluster);
     requestLimiter = new PendingRequestLimiter(term.getHeapBytes(), store.getState());
 
     new GarbageCollector(term, store, fileService, logService).start();

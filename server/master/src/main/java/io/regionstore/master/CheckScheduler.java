@@ -34,6 +34,7 @@ final class CheckScheduler {
   private static final Duration COORDINATION_OUTAGE_REPORT_DELAY = Duration.ofSeconds(8);
 
   private final MetadataStore store;
+  private final MetadataRegion metadataRegion;
   private final FileServiceClient fileService;
   private final Supplier<CompletableFuture<CheckReport>> check;
   private final List<CompletableFuture<CheckReport>> runningRequests = new ArrayList<>();
@@ -44,9 +45,11 @@ final class CheckScheduler {
 
   CheckScheduler(
       MetadataStore store,
+      MetadataRegion metadataRegion,
       FileServiceClient fileService,
       Supplier<CompletableFuture<CheckReport>> check) {
     this.store = store;
+    this.metadataRegion = metadataRegion;
     this.fileService = fileService;
     this.check = check;
   }
@@ -126,6 +129,9 @@ final class CheckScheduler {
     if (stall.compareTo(hasWriteQuorum ? STALL_REPORT_DELAY : NO_QUORUM_REPORT_DELAY) < 0) {
       return Optional.empty();
     }
+    if (hasWriteQuorum && metadataRegion.isAwaitingFlush()) {
+      return Optional.of(describeFlushStall(stall));
+    }
     List<String> serverNames =
         servers.stream()
             .filter(CheckScheduler::isUnavailable)
@@ -138,6 +144,15 @@ final class CheckScheduler {
                 serverNames.isEmpty()
                     ? "all file servers respond to probes"
                     : "the file servers " + serverNames + " are unreachable or have failed disks"));
+  }
+
+  private String describeFlushStall(Duration stall) {
+    List<String> fullServerNames = fileService.listServersBlockingStoreFiles();
+    return fullServerNames.isEmpty()
+        ? "commits have waited for a flush of the metadata region for at least %d s"
+            .formatted(stall.toSeconds())
+        : "the disks of %s are too full for a flush of the metadata region"
+            .formatted(fullServerNames);
   }
 
   private static boolean isUnavailable(FileServerSummary server) {

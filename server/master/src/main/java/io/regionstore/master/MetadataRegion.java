@@ -92,6 +92,7 @@ final class MetadataRegion implements MetadataStorage {
   private final WriteAheadLog log;
   private final MetadataStore rootStore;
   private final RegionHost host;
+  private boolean isWriteRejected;
 
   MetadataRegion(
       MasterTerm term,
@@ -140,6 +141,11 @@ final class MetadataRegion implements MetadataStorage {
     return log.getStallDuration();
   }
 
+  /** Returns whether the last write attempt was rejected, and the log is not the cause. */
+  boolean isAwaitingFlush() {
+    return isWriteRejected && log.getPendingBytes() == 0;
+  }
+
   CompletableFuture<GetResponse> get(GetRequest request) {
     return convertFenceFailure(host.get(request));
   }
@@ -182,7 +188,8 @@ final class MetadataRegion implements MetadataStorage {
             host.writeImmediately(request)
                 .thenAccept(
                     response -> {
-                      if (response.getRejectionsCount() > 0) {
+                      isWriteRejected = response.getRejectionsCount() > 0;
+                      if (isWriteRejected) {
                         throw createRejectionError(response.getRejections(0));
                       }
                     }));

@@ -1,5 +1,6 @@
 package io.regionstore.region;
 
+import io.regionstore.fileservice.FileService;
 import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.protocol.AppliedRetention;
 import io.regionstore.protocol.CommitRequest;
@@ -59,11 +60,13 @@ final class CommitQueue {
 
   private final HostContext host;
   private final MetadataCommitter committer;
+  private final FileService fileService;
   private final TaskLimiter executor;
 
-  CommitQueue(HostContext host, MetadataCommitter committer) {
+  CommitQueue(HostContext host, MetadataCommitter committer, FileService fileService) {
     this.host = host;
     this.committer = committer;
+    this.fileService = fileService;
     this.executor = new TaskLimiter(1, host.environment().getEventLoop());
   }
 
@@ -72,8 +75,16 @@ final class CommitQueue {
     return executor.submit(task);
   }
 
-  /** Succeeds if the metadata can be changed now. */
+  /**
+   * Succeeds if the metadata can be changed now. The committer's probe needs no disk space, so this
+   * one also fails once only the master's reserve is left, which any commit could exhaust.
+   */
   CompletableFuture<Void> probe() {
+    if (fileService.lacksRegionLogSpace()) {
+      return Futures.fail(
+          ErrorCode.UNAVAILABLE,
+          "the file servers' disks are too full for a split, merge, move or range delete");
+    }
     return committer.probe();
   }
 

@@ -1,6 +1,7 @@
 package io.regionstore.region;
 
 import io.regionstore.metadata.RecordTransitions;
+import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.FileReferences;
 import io.regionstore.protocol.JobOutput;
 import io.regionstore.protocol.KeyRange;
@@ -141,10 +142,22 @@ final class Flusher {
   /** Writes {@code inputs} to files, and leaves their commit to the caller. */
   private CompletableFuture<List<JobOutput>> writeFiles(
       List<Region> regions, List<FlushInput> inputs, Throttle throttle) {
-    return freesLogSpace(regions)
+    boolean isMetadata = regions.getFirst().getTableId() == DataMethods.METADATA_TABLE_ID;
+    return (isMetadata ? exceedsHalfOfAdmissionLimit() : freesLogSpace(regions))
             && spillSpace.acceptsOnlyAsSpill(host.engine().getUnflushedBytes())
         ? host.engine().spill(inputs, host.cluster().getClusterTimes())
         : host.engine().flush(inputs, host.cluster().getClusterTimes(), throttle);
+  }
+
+  /**
+   * At a limit of {@link WriteAdmission}, the metadata region cannot commit a purge. Earlier spills
+   * would store more versions of each record, which no compaction has the space to merge.
+   */
+  private boolean exceedsHalfOfAdmissionLimit() {
+    return host.engine().getMemtableBytes()
+            > host.settings().get(RegionSettings.MEMTABLE_MEMORY) / 2
+        || host.log().getRetainedBytes() / WriteAdmission.LOG_LIMIT_FACTOR
+            > host.settings().get(RegionSettings.LOG_MAX_SIZE) / 2;
   }
 
   /**

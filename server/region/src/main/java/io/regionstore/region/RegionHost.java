@@ -134,7 +134,7 @@ public final class RegionHost {
     writeHandler = new WriteHandler(host, router, runner, admission, applier, presorter);
     updateHandler = new UpdateHandler(host, router, runner, admission, applier, presorter);
 
-    var commitQueue = new CommitQueue(host, committer);
+    var commitQueue = new CommitQueue(host, committer, fileService);
     var jobCommitter = new JobCommitter(host, commitQueue);
     flusher = new Flusher(host, jobCommitter, spillSpace);
     compactor = new Compactor(host, jobCommitter);

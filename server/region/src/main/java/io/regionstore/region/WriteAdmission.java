@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Decides whether a region can take a write now, so that memory and replay time stay bounded. */
 final class WriteAdmission {
   private static final long MAX_PENDING_LOG_BYTES = 64 << 20;
-  private static final int LOG_LIMIT_FACTOR = 4;
+  static final int LOG_LIMIT_FACTOR = 4;
 
   /**
    * Keeps a region splittable within {@link CommitQueue#MAX_COMMIT_BYTES} under any limit on its

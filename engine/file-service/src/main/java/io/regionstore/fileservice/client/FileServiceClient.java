@@ -145,9 +145,13 @@ public final class FileServiceClient implements FileService {
 
   @Override
   public boolean lacksStoreFileSpace() {
-    return !isMetadata
-        && !listBlockingServers(it -> it.getStatus().orElseThrow().getAcceptsStoreFiles())
-            .isEmpty();
+    return !listServersBlockingStoreFiles().isEmpty();
+  }
+
+  @Override
+  public boolean lacksRegionLogSpace() {
+    return !listBlockingServers(it -> it.estimateLogSpace().acceptsAppends(/* isMetadata= */ false))
+        .isEmpty();
   }
 
   private CompletableFuture<FileWriter> createFile(
@@ -292,9 +296,12 @@ public final class FileServiceClient implements FileService {
 
   /** Returns whether the metadata log is the only log that has space. */
   public boolean hasOnlyMetadataReserve() {
-    return !listBlockingServers(it -> it.estimateLogSpace().acceptsAppends(/* isMetadata= */ false))
-            .isEmpty()
-        && listServersBlockingMetadata().isEmpty();
+    return lacksRegionLogSpace() && listServersBlockingMetadata().isEmpty();
+  }
+
+  /** As {@link #listServersBlockingMetadata}, for store files that are not spills. */
+  public List<String> listServersBlockingStoreFiles() {
+    return listBlockingServers(it -> it.getStatus().orElseThrow().getAcceptsStoreFiles());
   }
 
   /** Returns whether full disks leave fewer than two failure domains that admit writes. */

@@ -26,6 +26,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -118,10 +119,7 @@ class FullFileServersTest {
 
   @Test
   void servesReadsAndCheckWhileAdmittedWriteHasNoSpace() {
-    for (Node node : script.cluster.getNodes(Node.Role.FILE_SERVER)) {
-      node.getDisk().deleteFile("reserve");
-    }
-    setFreeBytes(0);
+    fillDisksWithoutReserve();
     CompletableFuture<?> write = script.table.put("large", FAMILY, "q", createValue(10));
     script.simulation.runFor(Duration.ofSeconds(5));
 
@@ -273,10 +271,7 @@ class FullFileServersTest {
 
   /** Fills the disks, and appends a cell to the row "waiting" whose log entry does not fit. */
   private CompletableFuture<?> startWaitingAppend() {
-    for (Node node : script.cluster.getNodes(Node.Role.FILE_SERVER)) {
-      node.getDisk().deleteFile("reserve");
-    }
-    setFreeBytes(0);
+    fillDisksWithoutReserve();
     return script.table.update(
         RowUpdate.create("waiting")
             .withAppend(FAMILY, new byte[] {1}, createValue().getBytes(UTF_8)));
@@ -543,6 +538,98 @@ class FullFileServersTest {
         .containsOnly(4L << 20);
   }
 
+  @Test
+  void commitsMoreThanMetadataMemtableLimitWithoutStoreFileSpace() {
+    restartMastersWithSmallMemtable();
+    setFreeBytes(11 << 20);
+    script.simulation.runFor(Duration.ofSeconds(2));
+
+    for (int index = 0; index < 150; index++) {
+      script.splitAt(createLongKey(index));
+    }
+
+    assertThat(script.get("first")).contains("value");
+    assertCheckAndPurgeSucceed();
+  }
+
+  @Test
+  void reportsFullMetadataMemtableWithoutSpillSpace() {
+    fillMetadataMemtableWithoutSpillSpace();
+
+    assertThat(script.await(script.admin.checkCluster()).violations())
+        .singleElement()
+        .asString()
+        .contains("are too full for a flush of the metadata region");
+    assertThat(script.get("first")).contains("value");
+    setFreeBytes(11 << 20);
+    script.simulation.runFor(Duration.ofSeconds(15));
+    assertCheckAndPurgeSucceed();
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void purgesWithFullMetadataMemtableWithoutSpillSpace() {
+    fillMetadataMemtableWithoutSpillSpace();
+
+    assertThatThrownBy(() -> script.await(script.admin.dropTable(TABLE, UndoMode.PURGE)))
+        .hasMessageContaining("timed out");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"split", "merge", "move", "delete-range"})
+  void servesReadsOfRangeWhoseCommitWouldHaveNoSpace(String operation) {
+    script.splitAt("m");
+    long lowerId = script.findRegion("first").id();
+    long upperId = script.findRegion("m").id();
+    Node owner = script.findOwner("first");
+    Node target =
+        script.cluster.getNodes(Node.Role.REGION_SERVER).stream()
+            .filter(node -> !node.equals(owner))
+            .findFirst()
+            .orElseThrow();
+    fillDisksWithoutReserve();
+    runWithoutFreeSpace(Duration.ofSeconds(2));
+
+    CompletableFuture<?> request =
+        switch (operation) {
+          case "split" -> script.admin.splitRegion(TABLE, "g".getBytes(UTF_8));
+          case "merge" -> script.admin.mergeRegions(lowerId, upperId);
+          case "move" -> script.admin.moveRegion(lowerId, target.getName());
+          default -> script.table.deleteRange("a", "g");
+        };
+    runWithoutFreeSpace(Duration.ofSeconds(5));
+
+    assertThat(request).isNotDone();
+    assertThat(script.simulation.await(script.table.get("first"), Duration.ofSeconds(2)))
+        .isPresent();
+    setFreeBytes(1 << 30);
+    script.await(request);
+  }
+
+  private void restartMastersWithSmallMemtable() {
+    for (Node node : script.cluster.getNodes(Node.Role.MASTER)) {
+      node.getProcess().kill();
+      node.overrideSetting(RegionSettings.MEMTABLE_MEMORY, "1MiB");
+      node.start();
+    }
+    script.simulation.runFor(Duration.ofSeconds(15));
+  }
+
+  private void fillMetadataMemtableWithoutSpillSpace() {
+    restartMastersWithSmallMemtable();
+    script.await(script.admin.createTable(TableDefinition.create("other").withFamily(FAMILY)));
+    CompletableFuture<?> split;
+    int index = 0;
+    do {
+      split = script.admin.splitRegion("other", createLongKey(index++).getBytes(UTF_8));
+      runWithoutFreeSpace(Duration.ofSeconds(1));
+    } while (split.state() == Future.State.SUCCESS);
+  }
+
+  private static String createLongKey(int index) {
+    return "%04d".formatted(index) + "k".repeat(4000);
+  }
+
   /** Leaves about 20 MB of unflushed rows in the log of the only region server, and returns it. */
   private Node writeRowsBehindRowOfOtherTable() {
     List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
@@ -610,6 +697,13 @@ class FullFileServersTest {
     setFreeBytes(-privilegedBytes);
     CompletableFuture<?> _ = script.table.put("row", FAMILY, "q", "value");
     script.simulation.runFor(Duration.ofSeconds(30));
+  }
+
+  private void fillDisksWithoutReserve() {
+    for (Node node : script.cluster.getNodes(Node.Role.FILE_SERVER)) {
+      node.getDisk().deleteFile("reserve");
+    }
+    setFreeBytes(0);
   }
 
   /** Takes all free space each second, as another program would. */

@@ -1,0 +1,19 @@
+# On low disks, the metadata region's full memtable stopped every commit
+
+An independent model tester left 400 MiB free on each file server, and restarted the region servers of a table with 8 MB of region records.
+After the fifth restart, splits and purges timed out, and `check` wrongly reported a missing write quorum.
+
+**Cause.** The metadata region's flush needed an ordinary store file, which file servers reject below `file-server.reserved-space`. Once its memtables reached a tenth of the master's heap, it rejected every commit.
+
+**Fix.** While file servers reject store files, that flush is a spill once the memtables or the log exceed half of their limit. `check` reports commits that wait for a flush, and names the full disks.
+
+**Rejected.** Spilling at every flush would store more versions of each record while no compaction has space.
+
+**Cost.** These spills share the space for replays, as the log that they replace did. Until the threshold, the master still logs a failed flush every 5 s.
+
+**Measured.** On real processes, the split after each of 18 restarts, `check` and the purge succeeded, with 353 MiB still free.
+
+**What remains.** Spills cannot use the reserve file. Without space for them, a full memtable still stops commits, possibly before the reserve is exhausted.
+`purgesWithFullMetadataMemtableWithoutSpillSpace` is its expected failure.
+
+**Tests.** `FullFileServersTest.commitsMoreThanMetadataMemtableLimitWithoutStoreFileSpace` and `reportsFullMetadataMemtableWithoutSpillSpace` failed before the fix.
