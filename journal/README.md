@@ -253,10 +253,12 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [On low disks, the metadata region's full memtable stopped every commit](unflushed-metadata-stops-purge.md)
 - [On full disks, a split or move stopped the reads of its range](split-on-full-disks-stops-reads.md)
 - [After a downtime, a restarted region server rejects increments of later counters](restarted-server-rejects-increments.md)
+- [A restore during a start returns expired cells](restore-before-time-confirmation.md)
 - [A restore failed in an outage that was shorter than its timeout](restore-fails-within-its-timeout.md)
 - [A restore loses live cells that its source table keeps](restore-loses-cells-that-source-keeps.md)
 - [A restore returns expired cells if the clocks are, or were, behind](restore-misdates-rule-change.md)
 - [A restore moves or overflows the timestamps of other tables](restore-moves-timestamps-of-other-tables.md)
+- [A rule change after an upgrade from 0.1.0 rejects increments of expired counters](rule-change-after-upgrade-rejects-increments.md)
 - [A counter that was written during a clock jump is not erased](result-from-clock-jump-is-not-erased.md)
 - [After many retention changes, one scan gets servers declared dead](retention-changes-make-a-scan-stall-servers.md)
 - [A retried `createSnapshot` recreated a snapshot that was dropped during the call](retried-snapshot-returns-after-drop.md)
@@ -290,8 +292,10 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [A started copy of the directories destroys rows of the original](started-copy-destroys-rows-of-original.md)
 - [A copy of the data directories, started at other addresses, destroyed rows of the original](started-copy-of-cluster-destroys-original-rows.md)
 - [After a downtime, puts during a step back expire at the correction](step-back-after-restart-loses-new-puts.md)
+- [A corrected step back returns expired cells permanently](step-back-at-finalization.md)
 - [A scan of stored keys ignored its filter, columns and time range](stored-keys-ignore-their-filter.md)
 - [After a suspend, a master restart or a backup returns expired cells](suspend-returns-expired-cells.md)
+- [A table id repeats after a return to a copy of the directories](table-id-repeats-after-rollback.md)
 - [A server compacts under an old schema, and deletes rows that a relaxed age limit keeps](takeover-under-stale-schema-deletes-rows.md)
 - [The tarball lacked the upgrade steps](tarball-lacks-changelog.md)
 - [With TLS, a client gives up on a paused seed after 2 s instead of `connectTimeout`](tls-client-ignores-connect-timeout.md)

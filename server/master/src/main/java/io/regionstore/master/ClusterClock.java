@@ -2,6 +2,7 @@ package io.regionstore.master;
 
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.HeartbeatRequest;
+import io.regionstore.protocol.RetiredRules;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
@@ -152,13 +153,20 @@ final class ClusterClock {
     return pendingSteps.computeTimes(getTimeMicros());
   }
 
-  /** Returns the cluster time, or the stored one unless {@link #isAvailable}. It is for display. */
+  /** Returns the cluster time, or the stored one unless {@link #isAvailable}. It may be behind. */
   long estimateTimeMicros() {
     return isAvailable() ? getTimeMicros() : store.getState().getClusterTimeMicros();
   }
 
-  /** See {@link RetirementTimes#importSchema}. */
+  /**
+   * See {@link RetirementTimes#importSchema}. If {@code schema} has a provisional time, it throws
+   * {@code UNAVAILABLE} unless {@link #isConfirmed}: that time could seem to be in the future.
+   */
   TableSchema importSchema(TableSchema schema) {
+    if (!isConfirmed()
+        && schema.getRetiredRulesList().stream().anyMatch(RetiredRules::hasMinRetiredAtMicros)) {
+      throw new StoreException(ErrorCode.UNAVAILABLE, describeMissingMajority());
+    }
     return createRetirementTimes(estimateTimeMicros(), /* stepMicros= */ 0, /* suspendMicros= */ 0)
         .importSchema(schema, RetirementTimes.listSchemas(store.getState()));
   }

@@ -34,6 +34,12 @@ record RetirementTimes(
     boolean includesDowntime,
     boolean hasForwardJump,
     long stepDelayMicros) {
+  /**
+   * Bounds the provisional period under recurring steps, in units of {@code stepDelayMicros}: one
+   * each for the retirement, a step back, and the jump that reverts it.
+   */
+  private static final int MAX_STEP_DELAY_COUNT = 3;
+
   /** Returns the record of a change that replaces {@code formerRules} at {@code times}. */
   static RetiredRules retireRules(TableSchema formerRules, ClusterTimes times) {
     RetiredRules.Builder retired =
@@ -239,18 +245,22 @@ record RetirementTimes(
     if (rules.hasOrigin()) {
       revised.setOrigin(rules.getOrigin());
     }
+    long finalTimeMicros =
+        Math.min(timeMicros, excludeJumps(rules, timeByClocksMicros, jumpMicros));
+    // A pending step back has lowered the time, or a pending jump has raised it again.
+    boolean dependsOnPendingStep =
+        (finalTimeMicros < maxMicros && isLater(times.latestMicros(), times.nowMicros()))
+            || (rules.getOrigin().getHasStepBack()
+                && hasForwardJump
+                && finalTimeMicros == timeMicros);
+    long ageMicros = times.erasureMicros() - Math.clamp(timeByClocksMicros, minMicros, maxMicros);
+    int delayCount = dependsOnPendingStep ? MAX_STEP_DELAY_COUNT : 1;
     if (maxMicros == minMicros
-        || (!awaitsCorrection
-            && Math.clamp(timeByClocksMicros, minMicros, maxMicros)
-                <= times.erasureMicros() - stepDelayMicros)) {
+        || (!awaitsCorrection && ageMicros / delayCount >= stepDelayMicros)) {
       if (!rules.getOrigin().getHasStepBack()) {
         revised.clearOrigin();
       }
-      return revised
-          .setRetiredAtMicros(
-              Math.min(timeMicros, excludeJumps(rules, timeByClocksMicros, jumpMicros)))
-          .clearMinRetiredAtMicros()
-          .build();
+      return revised.setRetiredAtMicros(finalTimeMicros).clearMinRetiredAtMicros().build();
     }
     if (timeMicros < maxMicros) {
       revised.setMaxRetiredAtMicros(maxMicros);

@@ -30,6 +30,8 @@ import java.util.stream.Stream;
  * the last batch.
  */
 final class TableCreator {
+  private static final int TABLE_ID_SKIP_BOUND = 1 << 24;
+
   /** A table, the regions that remain to be written, and a further step of the last transaction. */
   private record Creation(
       TableRecord table,
@@ -176,6 +178,19 @@ final class TableCreator {
   }
 
   /**
+   * With the time in it, an id that a client has cached names no table of another cluster, nor one
+   * that is created after a return to a copy of the directories. The stored time and {@code
+   * lastTableId} repeat there, so an id that derives from them adds bits of the random {@code
+   * requestId}.
+   */
+  private long chooseTableId(long lastTableId, long requestId) {
+    long timeMicros = clock.estimateTimeMicros();
+    return clock.isConfirmed() && timeMicros > lastTableId
+        ? timeMicros
+        : Math.max(lastTableId + 1, timeMicros) + Math.floorMod(requestId, TABLE_ID_SKIP_BOUND);
+  }
+
+  /**
    * {@code contents} has the range and files of each region. This method assigns all ids and
    * owners.
    */
@@ -193,10 +208,7 @@ final class TableCreator {
         reservedSizesByTableId.values().stream().reduce(tableSize, MetadataSize::addSize),
         consumesUndoSnapshot);
     IdCounters counters = state.getCounters();
-    // With the time in it, an id that a client has cached names no table of another cluster, nor
-    // one
-    // that is created after a return to a copy of the directories.
-    long tableId = Math.max(counters.getLastTableId() + 1, clock.estimateTimeMicros());
+    long tableId = chooseTableId(counters.getLastTableId(), requestId);
     var placement = new Placement(state, monitor.listAssignableServers());
     RegionBoundary boundary =
         RegionBoundary.newBuilder()

@@ -343,7 +343,58 @@ class ClockHistoryTest {
         });
   }
 
-  /** The source's time can become final during the error, and is then too early. */
+  @Test
+  void stepBackAtEndOfProvisionalPeriodChangesNoSourceOrRestoredTime() {
+    runHistories(
+        history -> {
+          history.restartWithError(0);
+          history.retireRule();
+          TableSchema backup = history.createBackup();
+          history.runDowntimes();
+          history.advanceTime(DELAY_MICROS - history.chooseDurationMicros());
+          // No downtime matches this size.
+          history.setError(-MINUTE_MICROS / 2);
+          history.advanceTime(history.random.nextLong(DELAY_MICROS));
+          if (history.random.nextBoolean()) {
+            history.restoreBackup(backup);
+          }
+          history.setError(0);
+          if (history.random.nextBoolean()) {
+            history.restoreBackup(backup);
+          }
+          assertThat(history.finalizeRetirementErrors()).containsExactly(0L);
+        });
+  }
+
+  @Test
+  void jumpAtEndOfProvisionalPeriodRevertsNoCorrection() {
+    runHistories(
+        history -> {
+          history.restartWithError(history.chooseDurationMicros());
+          history.retireRule();
+          history.advanceTime(history.random.nextLong(DELAY_MICROS));
+          history.setError(0);
+          history.advanceTime(history.random.nextLong(DELAY_MICROS));
+          history.setError(history.chooseDurationMicros());
+          history.advanceTime(history.random.nextLong(DELAY_MICROS));
+          history.setError(0);
+          assertThat(history.finalizeRetirementErrors()).allMatch(error -> error <= 0);
+        });
+  }
+
+  @Test
+  void recurringStepsBackKeepTimeProvisionalForAtMostThreeDelays() {
+    var history = new History(/* seed= */ 0);
+    history.restartWithError(0);
+    history.retireRule();
+    for (int index = 0; index < 7; index++) {
+      history.setError(history.errorMicros - 2_000_000);
+      history.advanceTime(DELAY_MICROS / 2);
+    }
+
+    assertThat(history.schema.getRetiredRules(0).hasMinRetiredAtMicros()).isFalse();
+  }
+
   @Test
   void clocksThatFallBehindAfterBackupChangeNoRestoredTime() {
     runHistories(

@@ -911,6 +911,62 @@ class ClockCorrectionTest {
   }
 
   @Test
+  void restoreBeforeTimeConfirmationReturnsNoExpiredCell(@TempDir Path directory) {
+    relaxRuleAfterDowntime(Duration.ZERO);
+    script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
+    var target = new ScriptedCluster(2, ScriptedCluster.defineTable(), Map.of());
+    target.cluster.getNodes().forEach(Node::losePower);
+    target.simulation.runFor(Duration.ofMinutes(5));
+    target.cluster.startWithoutClockMajority();
+
+    var restore = target.admin.restoreBackup(directory, "restored", BackupOptions.DEFAULT);
+    target.simulation.runFor(Duration.ofSeconds(15));
+    target.cluster.healAll();
+    target.await(restore);
+
+    assertThat(target.scanValues("restored")).isEmpty();
+  }
+
+  /** The correction equals a second error, after clocks that were ahead since the downtime. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Tag("expected-failure")
+  void stepBackThatSpansDowntimeOrStepDelayReturnsNoExpiredCell(
+      boolean spansDowntime, @TempDir Path directory) {
+    relaxRuleAfterDowntime(Duration.ZERO);
+    script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
+    restartCluster(Duration.ZERO);
+    stepClocks(Duration.ofSeconds(-55));
+    if (spansDowntime) {
+      restartCluster(Duration.ofSeconds(-55));
+    } else {
+      script.simulation.runFor(STEP_DELAY.multipliedBy(2));
+    }
+
+    stepClocks(Duration.ZERO);
+    script.simulation.runFor(STEP_DELAY.multipliedBy(2));
+
+    assertExpiredCellReturns(script.scanValues(TABLE), List.of());
+    if (!spansDowntime) {
+      assertExpiredCellReturns(restoreAndScan(directory), List.of());
+    }
+  }
+
+  /** The steps are those of a corrected step back and a later downtime. */
+  @Test
+  @Tag("expected-failure")
+  void secondErrorThatEndsDuringDowntimeRevertsNoCorrection() {
+    relaxRuleWhileCounterIsHidden(this::restartOneMinuteAhead);
+    stepClocks(Duration.ZERO);
+    assertThat(script.scanValues(TABLE)).hasSize(1);
+
+    stepClocks(Duration.ofMinutes(1));
+    restartCluster(Duration.ZERO);
+
+    assertExpectedFailure(script.scanValues(TABLE).size(), 1);
+  }
+
+  @Test
   void backupWhileClocksAreBehindReturnsNoExpiredCell(@TempDir Path directory) {
     relaxRuleBeforeClocksFallBehind();
 

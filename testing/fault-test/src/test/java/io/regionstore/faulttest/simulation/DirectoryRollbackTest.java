@@ -7,10 +7,12 @@ import io.regionstore.client.AsyncTable;
 import io.regionstore.client.Cell;
 import io.regionstore.client.Retention;
 import io.regionstore.client.TableChange;
+import io.regionstore.client.UndoMode;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,19 +27,13 @@ class DirectoryRollbackTest {
   void idleClientDoesNotWriteToFamilyAddedAfterRollback(long seed) {
     script = new ScriptedCluster(seed, ScriptedCluster.defineTable(), Map.of());
     nodes = script.cluster.getNodes();
-    killNodes();
-    var diskSnapshots = nodes.stream().map(node -> node.getDisk().takeSnapshot()).toList();
-    var coordinationSnapshot = script.simulation.getCoordination().takeSnapshot();
+    Runnable rollback = copyDirectories();
     startNodes();
     addFamily("discarded");
     AsyncTable idleTable = script.openTableWithLocationOf("row");
     Node cachedOwner = script.findOwner("row");
 
-    killNodes();
-    for (int index = 0; index < nodes.size(); index++) {
-      nodes.get(index).getDisk().rollBack(diskSnapshots.get(index));
-    }
-    script.simulation.getCoordination().restoreSnapshot(coordinationSnapshot);
+    rollback.run();
     startNodes();
     addFamily("added");
     script.moveRegion("row", cachedOwner);
@@ -54,6 +50,43 @@ class DirectoryRollbackTest {
             script.await(script.openTableWithLocationOf("row").get("row")).orElseThrow().getCells())
         .extracting(Cell::family)
         .containsExactly("added");
+  }
+
+  @Test
+  void tableIdAssignedBeforeTimeConfirmationDoesNotRepeatAfterRollback() {
+    script = new ScriptedCluster(1, ScriptedCluster.defineTable(), Map.of());
+    nodes = script.cluster.getNodes();
+    script.await(script.admin.dropTable(TABLE, UndoMode.PURGE));
+    Runnable rollback = copyDirectories();
+    long discardedTableId = createTableBeforeTimeConfirmation();
+
+    rollback.run();
+
+    assertThat(createTableBeforeTimeConfirmation()).isNotEqualTo(discardedTableId);
+  }
+
+  /** Returns the table's id. */
+  private long createTableBeforeTimeConfirmation() {
+    var creation = script.admin.createTable(ScriptedCluster.defineTable());
+    script.cluster.startWithoutClockMajority();
+    script.simulation.runFor(Duration.ofSeconds(15));
+    script.cluster.healAll();
+    script.await(creation);
+    return script.getTableId();
+  }
+
+  /** Kills the nodes, and returns an action that kills them and restores their directories. */
+  private Runnable copyDirectories() {
+    killNodes();
+    var diskSnapshots = nodes.stream().map(node -> node.getDisk().takeSnapshot()).toList();
+    var coordinationSnapshot = script.simulation.getCoordination().takeSnapshot();
+    return () -> {
+      killNodes();
+      for (int index = 0; index < nodes.size(); index++) {
+        nodes.get(index).getDisk().rollBack(diskSnapshots.get(index));
+      }
+      script.simulation.getCoordination().restoreSnapshot(coordinationSnapshot);
+    };
   }
 
   private void addFamily(String familyName) {

@@ -82,6 +82,15 @@ final class SimulatedCluster {
     return minority;
   }
 
+  /** Starts a stopped cluster in part, so that its time is unconfirmed until {@link #healAll}. */
+  void startWithoutClockMajority() {
+    listClockMinority().forEach(Node::start);
+    for (Node fileServer : getNodes(Role.FILE_SERVER)) {
+      fileServer.start();
+      fileServer.setClockOffset(Duration.ofDays(-1));
+    }
+  }
+
   /** Starts or kills region servers, so that {@code serverCount} remain. */
   void resizeRegionServers(int serverCount) {
     List<Node> servers = getNodes(Role.REGION_SERVER);

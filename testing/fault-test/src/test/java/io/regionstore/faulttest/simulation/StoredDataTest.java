@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,8 +98,40 @@ class StoredDataTest {
     assertThat(putAfterExpiry("/stored-data/format-1.zip")).isCompleted();
   }
 
+  @Test
+  @Tag("expected-failure")
+  void restartsExpiredCounterAfterUpgradeWithoutStoredTimeAndRuleChange() throws IOException {
+    ScriptedCluster script = upgradeAndCreateExpiringTable("/stored-data/format-1.zip");
+    AsyncTable table = script.createClient().getAsyncTable("expiring");
+    long preUpgradeMicros = 1_000_000_000_000_000L;
+    script.await(
+        table.mutate(
+            RowMutation.create("row").setCell(FAMILY, "q", preUpgradeMicros, "\0".repeat(8))));
+    script.await(
+        script.admin.alterTable(
+            "expiring", List.of(new TableChange.SetRetention(FAMILY, Retention.KEEP_ALL))));
+    script.simulation.runFor(Duration.ofMinutes(2));
+
+    CompletableFuture<Long> increment = table.increment("row", FAMILY, "q", 1);
+
+    assertThat(script.simulation.awaitFailure(increment, Duration.ofMinutes(3)))
+        .hasMessageContaining("recent step of cluster time");
+  }
+
   /** Returns the outcome of a put that exceeds the row size limit only with expired cells. */
   private static CompletableFuture<Void> putAfterExpiry(String resourceName) throws IOException {
+    ScriptedCluster script = upgradeAndCreateExpiringTable(resourceName);
+    AsyncTable table = script.createClient().getAsyncTable("expiring");
+    String value = "x".repeat(600_000);
+    script.await(table.put("row", FAMILY, "first", value));
+    script.simulation.runFor(Duration.ofMinutes(2));
+    CompletableFuture<Void> put = table.put("row", FAMILY, "second", value);
+    script.await(Futures.awaitEnd(put));
+    return put;
+  }
+
+  private static ScriptedCluster upgradeAndCreateExpiringTable(String resourceName)
+      throws IOException {
     var script =
         new ScriptedCluster(
             readImage(resourceName)
@@ -108,13 +141,7 @@ class StoredDataTest {
         script.admin.createTable(
             TableDefinition.create("expiring")
                 .withFamily(FAMILY, Retention.keepFor(Duration.ofSeconds(10)))));
-    AsyncTable table = script.createClient().getAsyncTable("expiring");
-    String value = "x".repeat(600_000);
-    script.await(table.put("row", FAMILY, "first", value));
-    script.simulation.runFor(Duration.ofMinutes(2));
-    CompletableFuture<Void> put = table.put("row", FAMILY, "second", value);
-    script.await(Futures.awaitEnd(put));
-    return put;
+    return script;
   }
 
   /**
