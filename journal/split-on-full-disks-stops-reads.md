@@ -5,6 +5,7 @@ An independent model tester kept the file servers' disks full, and repeated spli
 **Cause.** A region server probes the master before it takes a range offline. That probe is a read barrier, which needs no space. So it succeeded, and the commit then waited. Merges and range deletes use the same probe.
 
 **Fix.** `CommitQueue.probe` fails once the file servers reject region servers' appends. That is one level before the metadata log stops, so the rest of the reserve stays for a purge.
+A second tester showed that a running decommissioned server defeated this and every other check for full disks: its free space counted, although it gets no new file. It is now ignored.
 
 **Rejected.** Failing the probe in the master would make every region server report itself as disconnected, because it uses the same call for that.
 
@@ -14,4 +15,4 @@ An independent model tester kept the file servers' disks full, and repeated spli
 
 **Limits.** The probe reserves nothing. A range still waits if the remaining reserve disappears before its server notices, or if its commit is the first that a [full metadata memtable](unflushed-metadata-stops-purge.md) rejects.
 
-**Test.** `FullFileServersTest.servesReadsOfRangeWhoseCommitWouldHaveNoSpace` failed for all four operations before the fix.
+**Test.** `FullFileServersTest.servesReadsOfRangeWhoseCommitWouldHaveNoSpace` failed for all four operations before the fix, and `ignoresFreeSpaceOfDecommissionedServer` before the second.

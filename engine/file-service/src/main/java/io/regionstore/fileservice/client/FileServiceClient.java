@@ -313,6 +313,7 @@ public final class FileServiceClient implements FileService {
     Map<Boolean, List<RemoteServer>> serversByAcceptance =
         directory.getServers().stream()
             .filter(RemoteServer::isOperational)
+            .filter(it -> !it.getStatus().orElseThrow().getIsDecommissioning())
             .collect(Collectors.partitioningBy(hasSpace));
     long domainCount =
         requireNonNull(serversByAcceptance.get(true)).stream()

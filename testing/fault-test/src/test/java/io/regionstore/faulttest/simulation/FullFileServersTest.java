@@ -606,6 +606,31 @@ class FullFileServersTest {
     script.await(request);
   }
 
+  @Test
+  void ignoresFreeSpaceOfDecommissionedServer() {
+    script.cluster.addNode(Node.Role.FILE_SERVER);
+    Node node = script.cluster.getNodes(Node.Role.FILE_SERVER).getLast();
+    script.simulation.runFor(Duration.ofSeconds(5));
+    node.getProcess().kill();
+    node.overrideSetting(FileServiceSettings.DECOMMISSION, "true");
+    node.start();
+    script.simulation.runFor(Duration.ofSeconds(30));
+    fillDisksWithoutReserve();
+    node.getDisk().setCapacityBytes(1 << 30);
+    script.cluster.getNodes(Node.Role.FILE_SERVER).getFirst().getDisk().setCapacityBytes(1 << 30);
+    script.simulation.runFor(Duration.ofSeconds(2));
+
+    CompletableFuture<?> split = script.admin.splitRegion(TABLE, "g".getBytes(UTF_8));
+    script.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(split).isNotDone();
+    assertThat(script.get("first")).contains("value");
+    assertThat(script.await(script.admin.checkCluster()).violations())
+        .singleElement()
+        .asString()
+        .startsWith("AVAILABLE: the disks of");
+  }
+
   private void restartMastersWithSmallMemtable() {
     for (Node node : script.cluster.getNodes(Node.Role.MASTER)) {
       node.getProcess().kill();
