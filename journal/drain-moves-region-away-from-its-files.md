@@ -13,6 +13,9 @@ A move flushes to the file servers that its source reaches. The drain chose its 
 It also qualifies if it misses at most two, and those cannot hold all replicas of the source's flush, which has at most one per failure domain.
 File servers that a starting target has not reported count as missed. A stopping server still uses every target, since it loses its regions in any case.
 
+At first, file servers that were down counted toward those two. A second tester showed that regression: with two down and one failed link, a source kept a region that it could not read.
+File servers that the source, the target and the master all miss no longer count.
+
 The first condition alone was rejected without a trial: a source would keep regions that it cannot read, although its targets reach a replica of every file.
 
 ## Cost and limits
@@ -24,3 +27,4 @@ Moves by an operator, by the balancer or for a merge are not checked.
 ## Tests
 
 Both cases of `RackPartitionTest.defersDrainUntilTargetReachesFlushedFiles` failed without the fix. `drainsToTargetsThatReachOneOfThreeReplicas` covers the second condition.
+`drainsToTargetsThatAlsoMissStoppedFileServers` failed with the regression.

@@ -101,8 +101,17 @@ final class FileServerPartitionDetector {
             .map(RemoteServer::getFailureDomain)
             .distinct()
             .count();
+    // Repair replaces the replicas of a file server that the master misses too.
+    long downCount =
+        knownFileServers.stream()
+            .filter(it -> !it.isOperational())
+            .map(RemoteServer::getName)
+            .filter(source.missedFileServerNames::contains)
+            .filter(target.missedFileServerNames::contains)
+            .count();
     return missedOnlyByTargetCount == 0
-        || (missedCount < FileRecords.REPLICA_COUNT && missedOnlyByTargetCount < sourceDomainCount);
+        || (missedCount - downCount < FileRecords.REPLICA_COUNT
+            && missedOnlyByTargetCount < sourceDomainCount);
   }
 
   /** Returns the ids of the {@code servers} that own regions and must be fenced. */

@@ -94,6 +94,23 @@ class RackPartitionTest {
     assertThat(script.get("a")).contains("value");
   }
 
+  @Test
+  void drainsToTargetsThatAlsoMissStoppedFileServers() {
+    ScriptedCluster script = startCluster();
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    addFileServers(script);
+    addFileServers(script);
+    List<Node> fileServers = script.cluster.getNodes(Node.Role.FILE_SERVER);
+
+    fileServers.subList(10, 12).forEach(it -> it.getProcess().kill());
+    script.partitionNode(servers.getFirst(), fileServers.subList(3, 6));
+    servers.subList(1, 3).forEach(it -> script.partitionNode(it, fileServers.subList(0, 1)));
+    script.simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(script.findOwner("a")).isNotEqualTo(servers.getFirst());
+    assertThat(script.get("a")).contains("value");
+  }
+
   @ParameterizedTest
   @CsvSource({"1, false", "2, false", "1, true", "2, true"})
   void keepsMasterIfStandbySharesPartition(int partitionedServerCount, boolean restartsStandby) {
