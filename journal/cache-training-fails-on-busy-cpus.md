@@ -9,3 +9,5 @@
 
 **Fix.** `AotTraining` retries a move while its target registers again. The test has its own timeout, for a hang, and prints the log of a failed training.
 Three trainings with pauses then succeeded, one of them after that error. No test in the suite has the pauses.
+
+**Cost.** As an independent model tester noted, the test no longer detects a training that is always too slow, or a move that fails only once.

@@ -24,6 +24,7 @@ For an epoch file the window is a whole fsync, because ZooKeeper deletes the tar
 
 That write is the likely cause of one failure of `changesNoDiskThatIsMountedBetweenCheckAndWrite` on busy CPUs, whose first mount could start an election before its last.
 Its output was not kept, and 21 runs with slow fsyncs did not repeat it. Its three mounts are now simultaneous.
+An independent model tester judged that it covers fewer cases, so the expected failure also requires that the records survive.
 
 **Tests.** `LateMountTest.changesNoDiskThatIsMountedAfterTheStart` and `ForeignDirectoryTest.retiresNoDataOfAnotherCluster` failed without their checks. The tester's script now reads 1,000 of 1,000 rows.
 In its rolling variant, the restarted coordinators stay unready until the last one has restarted, and all rows are read then.

@@ -81,6 +81,13 @@ class LateMountTest extends EnsembleFixture {
     FileTime time = Files.getLastModifiedTime(ensemble.getDirectory(2).resolve(epochFile));
     assertThatThrownBy(() -> assertThat(time).isEqualTo(expectedTime))
         .isInstanceOf(AssertionError.class);
+
+    ensemble.stopMembers(0, 1, 2);
+    exchangeDirectory(0, "mount-point", "disk");
+    exchangeDirectory(1, "mount-point", "disk");
+    ensemble.replaceClient();
+    formEnsemble();
+    assertThat(List.of(0, 1, 2)).allMatch(index -> ensemble.hasRecord(index, "/record"));
   }
 
   /** Returns the contents of the unmounted disks, which have the record {@code /record}. */
