@@ -11,7 +11,8 @@ The master measured the unserved time per owner, so each death and each takeover
 `Reconciler` keeps the start of that time by region, until an owner reports the region open or it has no owner.
 
 At first only a live owner's report started it. A second tester showed that `check` was then ok again for 25 s after a server that had been down for 40 s returned, and could not open the region.
-A takeover now passes on the time since the owner's death.
+A takeover now passes on the time since the owner's death. A third tester showed a regression of that: until the new owner's next report, `check` named a region that served.
+It now requests reports first if it has such a region.
 
 ## Cost and limits
 
@@ -19,4 +20,4 @@ One map entry per unserved region. A new master, or an owner that opens the regi
 
 ## Test
 
-`RackPartitionTest.reportsUnservedRegionInCheckWhileItsOwnersRestart` and `reportsUnservedRegionInCheckAfterTimeWithoutLiveOwner` failed without their fixes.
+`RackPartitionTest.reportsUnservedRegionInCheckWhileItsOwnersRestart`, `reportsUnservedRegionInCheckAfterTimeWithoutLiveOwner` and `reportsNoUnservedRegionInCheckOnceItServes` failed without their fixes.

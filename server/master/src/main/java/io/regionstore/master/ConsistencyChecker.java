@@ -72,8 +72,9 @@ final class ConsistencyChecker {
   }
 
   CompletableFuture<CheckReport> checkCluster() {
-    return store
-        .read(this::takeSnapshot)
+    return recovery
+        .refreshUnservedRegions(MAX_SETTLING_TIME)
+        .thenCompose(_ -> store.read(this::takeSnapshot))
         .thenCompose(
             snapshot ->
                 collectStorageInventory()

@@ -99,6 +99,13 @@ final class ServerRecovery {
         .toList();
   }
 
+  /** Completes once {@link #listUnservedRegions} omits the regions that serve by now. */
+  CompletableFuture<Void> refreshUnservedRegions(Duration minDuration) {
+    return listUnservedRegions(minDuration).isEmpty()
+        ? Futures.completedVoid()
+        : monitor.refreshReports();
+  }
+
   /** Describes, by owner id, its log's stall, or the last failure to fence it or open regions. */
   Map<Long, String> describeLastFailures() {
     var failuresByOwnerId = new HashMap<>(reconciler.getOpenFailuresByServerId());

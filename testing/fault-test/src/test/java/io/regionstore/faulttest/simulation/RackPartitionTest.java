@@ -187,6 +187,19 @@ class RackPartitionTest {
   }
 
   @Test
+  void reportsNoUnservedRegionInCheckOnceItServes() {
+    ScriptedCluster script = startCluster();
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    servers.forEach(server -> server.getProcess().kill());
+    script.simulation.runFor(Duration.ofSeconds(45));
+
+    servers.forEach(Node::start);
+
+    assertThat(script.get("a")).contains("value");
+    assertThat(script.await(script.admin.checkCluster()).violations()).isEmpty();
+  }
+
+  @Test
   @Tag("expected-failure")
   void keepsMasterWhoseLogStallsIfStandbySharesPartition() {
     ScriptedCluster script = startCluster();
