@@ -212,6 +212,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [A gateway was ready before it had read the rights](gateway-is-ready-without-rights.md)
 - [Running processes counted as stopped after the coordinators had moved](moved-coordinators-hide-running-processes.md)
 - [A revocation ignored a gateway after a return to a copy](return-to-copy-hides-a-gateway.md)
+- [A revocation ignored a duplicate gateway whose refresh had failed](failed-refresh-hides-a-duplicate-gateway.md)
 - [A gateway that had exited blocked changes of rights](exited-gateway-blocks-changes-of-rights.md)
 - [Coordinators that returned to an older copy lost the later rows](older-coordinators-lose-later-rows.md)
 - [Oversized regions of one row stop all splits by size on their shard](one-row-regions-starve-splits.md)

@@ -10,3 +10,8 @@
 **Cost.** Tombstones accumulate in `/nodes` while a coordinator is down, within the limit of 1,000 down processes.
 
 **Limit.** A killed gateway whose port becomes a ZooKeeper or HTTP port still needs `node declare-lost`.
+
+## A delayed heartbeat
+
+This case is open. A master or region server that is paused while the gateway stops forwards its buffered heartbeats after the tombstone's removal, and they recreate the record. An independent model tester showed it with a pause of about 8 s.
+`ignoresDeregisteredGatewayWhoseHeartbeatIsForwardedLate` is its expected failure. No fix was attempted: ignoring the first heartbeats of a process without a record could hide a running gateway from a revocation.

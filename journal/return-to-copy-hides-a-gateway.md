@@ -5,7 +5,7 @@
 | cause | fix | test |
 | --- | --- | --- |
 | The copy had the deregistration of the gateway's previous process | The first coordinator to register after all were stopped clears the deregistrations, so those gateways are probed | `NodePolicyEnforcersTest.trustsDeregistrationUntilAllCoordinatorsRestartAtOnce` |
-| The gateway's forwarded heartbeats had a policy version that the revocation reused | A process reports no version after a failed refresh | `AccessControlTest.reportsNoVersionWhileRefreshFails` |
+| The gateway's forwarded heartbeats had a policy version that the revocation reused | A process reports [version -1](failed-refresh-hides-a-duplicate-gateway.md) after a failed refresh | `AccessControlTest.reportsUnknownVersionWhileRefreshFails` |
 
 **Rejected.** A probe of every deregistered gateway: each replacement of a container would block changes of rights.
 

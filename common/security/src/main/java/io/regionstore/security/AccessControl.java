@@ -36,6 +36,9 @@ import org.slf4j.LoggerFactory;
 public final class AccessControl {
   private static final Logger LOGGER = LoggerFactory.getLogger(AccessControl.class);
 
+  /** Less than every stored version, so a process that reports it confirms no change. */
+  public static final long UNKNOWN_VERSION = -1;
+
   /** The delay after a failed read. */
   private static final Duration READ_ALLOWANCE = Duration.ofMillis(500);
 
@@ -126,8 +129,9 @@ public final class AccessControl {
 
   /**
    * Returns the version of the policy that this process enforces, and as a coordinator has also
-   * copied. In other roles it is empty after a failed refresh, because the coordinators may have
-   * returned to a copy, in which that version denotes another policy. Called on the loop.
+   * copied. In other roles it becomes {@link #UNKNOWN_VERSION} after a failed refresh, because the
+   * coordinators may have returned to a copy, in which that version denotes another policy. Once
+   * present, it stays present. Called on the loop.
    */
   public OptionalLong getEnforcedVersion() {
     return localCopies == null ? enforcedVersion : localCopies.getDurableVersion();
@@ -241,8 +245,8 @@ public final class AccessControl {
                 LOGGER.warn("Cannot refresh the rights: {}", Futures.unwrap(failure).getMessage());
               }
               isRefreshFailing = failure != null;
-              if (isRefreshFailing) {
-                enforcedVersion = OptionalLong.empty();
+              if (isRefreshFailing && enforcedVersion.isPresent()) {
+                enforcedVersion = OptionalLong.of(UNKNOWN_VERSION);
               }
               return null;
             });

@@ -149,11 +149,11 @@ class AccessControlTest {
   }
 
   @Test
-  void reportsNoVersionWhileRefreshFails() {
+  void reportsUnknownVersionWhileRefreshFails() {
     grantRight(ALL_TABLES, Right.READ);
     simulation.getCoordination().setAvailable(false);
     simulation.runFor(TIMEOUT);
-    assertThat(accessControl.getEnforcedVersion()).isEmpty();
+    assertThat(accessControl.getEnforcedVersion()).hasValue(AccessControl.UNKNOWN_VERSION);
     assertThat(findDenial(DataMethods.GET, createGet(1))).isNull();
 
     simulation.getCoordination().setAvailable(true);

@@ -11,12 +11,14 @@ import io.regionstore.coordination.DeploymentCheck;
 import io.regionstore.coordination.DeploymentRecord;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.protocol.GatewaySocket;
+import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.protocol.NodeRecord;
 import io.regionstore.protocol.NodeRole;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Settings;
+import io.regionstore.security.AccessControl;
 import io.regionstore.simulation.SimulatedProcess;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
@@ -293,6 +295,21 @@ class NodePolicyEnforcersTest extends NodeClusterFixture {
     assertThatThrownBy(() -> awaitVersion(1)).hasMessageContaining("[gateway-1@");
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1})
+  void waitsForDuplicateGatewayWhoseRefreshFails(long policyVersion) {
+    startGateway("first", createSocketIdentity("gateway-1", "10.0.0.1", "a", "1 net"));
+    policyVersionsByName.put("first", AccessControl.UNKNOWN_VERSION);
+    runForSeconds(5);
+    startGateway("second", createSocketIdentity("gateway-1", "10.0.0.1", "a", "1 other-net"));
+    runForSeconds(10);
+
+    assertThatThrownBy(() -> awaitVersion(policyVersion)).hasMessageContaining("[gateway-1@");
+
+    policyVersionsByName.put("first", 1L);
+    assertThatNoException().isThrownBy(() -> awaitVersion(policyVersion));
+  }
+
   /** The second machine's registration equals that of the first after a reboot. */
   @Test
   @Tag("expected-failure")
@@ -465,6 +482,28 @@ class NodePolicyEnforcersTest extends NodeClusterFixture {
   }
 
   @Test
+  @Tag("expected-failure")
+  void ignoresDeregisteredGatewayWhoseHeartbeatIsForwardedLate() {
+    NodeIdentity identity = createIdentity("gateway-1", "first");
+    StartedGateway first = startGateway("first", identity);
+    startGateway("second", createIdentity("gateway-1", "second"));
+    stopGateway(first);
+    simulation.getNetwork().isolate(first.process().getAddress());
+    runForSeconds(10);
+    HeartbeatSender.broadcastHeartbeat(
+        simulation.startProcess("delayed-sender").getContext().transport(),
+        List.of(Simulation.getDefaultAddress("master-1")),
+        NodeHeartbeat.newBuilder().setIdentity(identity).setPolicyVersion(1).build());
+    runForSeconds(10);
+
+    Throwable failure = catchThrowable(() -> awaitVersion(1));
+
+    assertThatThrownBy(() -> assertThat(failure).isNull())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("[gateway-1@");
+  }
+
+  @Test
   void ignoresGatewayWhoseAddressServerBindsOnlyOnSameMachine() {
     NodeIdentity gateway = createSocketIdentity("gateway-1", "region-server-2", "a", "1 net");
     startGateway("gateway-1", gateway).process().kill();
@@ -626,7 +665,7 @@ class NodePolicyEnforcersTest extends NodeClusterFixture {
         context.transport(),
         identity,
         new IdleService(),
-        () -> OptionalLong.of(1),
+        () -> OptionalLong.of(policyVersionsByName.getOrDefault(processName, 1L)),
         List.of(Simulation.getDefaultAddress("master-1")),
         _ -> {});
     return new StartedGateway(process, enforcers);
