@@ -17,3 +17,5 @@ A coordinator registers up to 1 s later if another is unresponsive. One field in
 - No change waits for a cut-off gateway that the copy lacks, or records as lost or replaced. `waitsForGatewayThatRestoredRegistryLacks` is its expected failure.
   A fix needs a lease on the rights, which would stop gateways during an outage of the coordinators, or the policy's identity in every request. Neither was attempted.
 - A gateway reports its version until its refresh fails, which takes `security.rights-refresh-interval` and the read's 5 s of retries.
+- A coordinator is ready before it has registered, so restarts in quick succession can clear the deregistrations although one coordinator always runs. An independent model tester showed that with the third coordinator down.
+  `trustsDeregistrationWhileUnregisteredCoordinatorRuns` is its expected failure. No fix was attempted: coordinators that run unregistered are also the state after a return to a copy.

@@ -449,6 +449,26 @@ class NodePolicyEnforcersTest extends NodeClusterFixture {
 
   @Test
   @Tag("expected-failure")
+  void trustsDeregistrationWhileUnregisteredCoordinatorRuns() {
+    StartedGateway gateway = startGateway("gateway-1", createIdentity("gateway-1", "gateway-1"));
+    stopGateway(gateway);
+    simulation.getNetwork().isolate(gateway.process().getAddress());
+    killNode("coordinator-3");
+    // coordinator-1 has restarted, and has not registered yet.
+    unregisteredNames.add("coordinator-1");
+    runForSeconds(10);
+    restartCoordinators(List.of("coordinator-2"));
+    unregisteredNames.clear();
+
+    Throwable failure = catchThrowable(() -> awaitVersion(1));
+
+    assertThatThrownBy(() -> assertThat(failure).isNull())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("[gateway-1]");
+  }
+
+  @Test
+  @Tag("expected-failure")
   void waitsForGatewayThatRestoredRegistryLacks() {
     NodeRegistry registry = createRegistry();
     List<NodeRecord> copiedRecords = await(registry.readRecords());
