@@ -144,6 +144,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [A late mount under running coordinators overwrote their real disks](late-mount-under-coordinators.md)
 - [The recording of the ahead-of-time cache failed on busy CPUs](cache-training-fails-on-busy-cpus.md)
 - [The steps for reverting an upgrade omitted the journal directories](upgrade-copy-omits-journals.md)
+- [A follower that is blocked in a write to a dead leader joins no election](blocked-follower-joins-no-election.md)
 - [A master that loses its region servers in turn keeps its term](partitioned-master-fences-every-server.md)
 - [After a restart, deleting the newest version returns an expired one](delete-after-restart-returns-expired-version.md)
 - [A denied undrop, clone or snapshot drop said that the snapshot did not exist](denial-reported-as-missing-snapshot.md)

@@ -21,6 +21,8 @@ The first condition alone was rejected without a trial: a source would keep regi
 ## Cost and limits
 
 Without a qualified target, the source keeps its regions, and reads of files that it cannot reach keep failing.
+That includes a flushed region whose files only the targets reach, which moved before this fix, as the second tester showed. The fix stays, because it fails no read that worked.
+Only the replicas of each region's files distinguish the two cases, and no such rule was tried. `drainsFlushedRegionToRackOfItsFiles` is the expected failure.
 The rule does not read the files' records. A target that misses two file servers can still get a file that has only two replicas for another reason, such as a full disk.
 Moves by an operator, by the balancer or for a merge are not checked.
 

@@ -15,6 +15,9 @@ A standby reports the file servers that it reaches. The master counts every othe
 
 The probe's list changes its meaning, which no release had used. A second field distinguishes an empty list from a standby of an earlier release, which still counts as missing none.
 
+A second tester showed an older trigger: a file server stops, and the master compares its own view with standby reports from before that. It resigned in five of five runs, and a successor was active within 2.2 s.
+No fix was tried. `keepsMasterWhenFileServerStopsIfStandbySharesPartition` is the expected failure.
+
 ## Tests
 
 Both cases of `RackPartitionTest.keepsMasterIfStandbySharesPartition` that restart the standby failed without the fix.

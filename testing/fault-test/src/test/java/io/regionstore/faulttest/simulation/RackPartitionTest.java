@@ -211,7 +211,57 @@ class RackPartitionTest {
     assertThatThrownBy(script::listRegions).hasStackTraceContaining("is not the active master");
   }
 
-  /** Adds three file servers, and returns the earlier ones, which hold every file. */
+  @Test
+  @Tag("expected-failure")
+  void keepsMasterWhenFileServerStopsIfStandbySharesPartition() {
+    ScriptedCluster script = startCluster();
+    Node master = script.cluster.getActiveMaster();
+    Node owner = script.findOwner("a");
+    for (Node fileServer : addFileServers(script)) {
+      script.partitionNode(fileServer, script.cluster.getNodes(Node.Role.MASTER));
+      script.simulation.runFor(Duration.ofSeconds(5));
+    }
+    owner.getProcess().kill();
+    script.simulation.runFor(Duration.ofSeconds(45));
+    assertThat(script.cluster.getActiveMaster()).isEqualTo(master);
+
+    script.cluster.getNodes(Node.Role.FILE_SERVER).getLast().getProcess().kill();
+    script.simulation.runFor(Duration.ofSeconds(5));
+
+    Node laterMaster = script.cluster.getActiveMaster();
+    assertThatThrownBy(() -> assertThat(laterMaster).isEqualTo(master))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void drainsFlushedRegionToRackOfItsFiles() {
+    ScriptedCluster script = startCluster();
+    script.await(script.admin.flushTable(ScriptedCluster.TABLE));
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    List<Node> oldFileServers = addFileServers(script);
+    List<Node> newFileServers =
+        List.copyOf(script.cluster.getNodes(Node.Role.FILE_SERVER)).subList(3, 6);
+    script.cluster.addNode(Node.Role.FILE_SERVER);
+    script.simulation.runFor(Duration.ofSeconds(20));
+    Node lastFileServer = script.cluster.getNodes(Node.Role.FILE_SERVER).getLast();
+
+    servers.subList(1, 3).forEach(it -> script.partitionNode(it, newFileServers));
+    script.partitionNode(servers.getFirst(), List.of(lastFileServer));
+    for (Node fileServer : oldFileServers) {
+      script.partitionNode(servers.getFirst(), List.of(fileServer));
+      script.simulation.runFor(Duration.ofSeconds(5));
+    }
+    script.simulation.runFor(Duration.ofSeconds(90));
+
+    Node owner = script.findOwner("a");
+    assertThatThrownBy(() -> assertThat(owner).isNotEqualTo(servers.getFirst()))
+        .isInstanceOf(AssertionError.class);
+    script.moveRegion("a", servers.getLast());
+    assertThat(script.get("a")).contains("value");
+  }
+
+  /** Doubles the file servers, and returns the earlier ones, which hold every file. */
   private static List<Node> addFileServers(ScriptedCluster script) {
     List<Node> oldFileServers = List.copyOf(script.cluster.getNodes(Node.Role.FILE_SERVER));
     oldFileServers.forEach(_ -> script.cluster.addNode(Node.Role.FILE_SERVER));
