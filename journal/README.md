@@ -254,6 +254,7 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [On nearly full disks, a region server's restart stopped the reads of all its tables](restart-on-full-disks-stops-reads.md)
 - [On low disks, the metadata region's full memtable stopped every commit](unflushed-metadata-stops-purge.md)
 - [On full disks, a split or move stopped the reads of its range](split-on-full-disks-stops-reads.md)
+- [On full disks, a rejected drain led to a takeover that exhausted the reserve](rejected-drain-exhausts-reserve.md)
 - [After a downtime, a restarted region server rejects increments of later counters](restarted-server-rejects-increments.md)
 - [A restore during a start returns expired cells](restore-before-time-confirmation.md)
 - [A restore failed in an outage that was shorter than its timeout](restore-fails-within-its-timeout.md)

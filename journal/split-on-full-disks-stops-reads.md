@@ -9,7 +9,7 @@ A second tester showed that a running decommissioned server defeated this and ev
 
 **Rejected.** Failing the probe in the master would make every region server report itself as disconnected, because it uses the same call for that.
 
-**Cost.** Splits, merges, moves and range deletes stop at 32 MiB instead of 4 MiB, by default. That includes the moves of a drain.
+**Cost.** Splits, merges, moves and range deletes stop at 32 MiB instead of 4 MiB, by default. [The moves of a drain](rejected-drain-exhausts-reserve.md) are exempt, so their ranges can still wait.
 
 **Measured.** On real processes with the default reserve, splits stopped after 4,002, with 31.7 MiB of it left. Gets, scans, `check` and a purge then succeeded. With a reserve of 2 MiB, they also did after moves and after range deletes.
 

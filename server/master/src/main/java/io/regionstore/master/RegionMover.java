@@ -137,6 +137,7 @@ final class RegionMover {
             .setTargetServerId(move.targetId())
             .setTargetAddress(target.address.toString())
             .setTargetShardIndex(target.address.shardIndex())
+            .setIsDrain(reason == Reason.DRAIN)
             .build();
     return monitor
         .callServer(move.sourceId(), ClusterMethods.RELEASE_REGION, request, RELEASE_TIMEOUT)

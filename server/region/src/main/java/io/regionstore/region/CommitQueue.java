@@ -88,6 +88,11 @@ final class CommitQueue {
     return committer.probe();
   }
 
+  /** Omits the space check of {@link #probe}: a takeover would commit more than the drain does. */
+  CompletableFuture<Void> probeForDrain() {
+    return committer.probe();
+  }
+
   /**
    * Replaces the records of {@code regions}. The caller runs exclusively, or has the regions to
    * itself. The future fails, with {@code UNAVAILABLE} and no effect, only if the replacements

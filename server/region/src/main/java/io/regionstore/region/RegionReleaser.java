@@ -58,7 +58,8 @@ final class RegionReleaser {
 
   private record Target(long serverId, Address address) {}
 
-  private record Move(Region region, Target target, CompletableFuture<Void> result) {}
+  private record Move(
+      Region region, Target target, boolean isDrain, CompletableFuture<Void> result) {}
 
   private final HostContext host;
   private final Transport transport;
@@ -84,7 +85,7 @@ final class RegionReleaser {
             request.getTargetServerId(),
             Address.parse(request.getTargetAddress())
                 .withShardIndex(request.getTargetShardIndex()));
-    var move = new Move(region, target, new CompletableFuture<>());
+    var move = new Move(region, target, request.getIsDrain(), new CompletableFuture<>());
     var job = new Job();
     region.beginTransition(RegionState.MOVING, job);
     waitingMoves.add(move);
@@ -150,7 +151,7 @@ final class RegionReleaser {
                 .thenCompose(
                     _ ->
                         CompletableFuture.allOf(
-                            runPerTarget(moves, this::requestPrefetch), commitQueue.probe()));
+                            runPerTarget(moves, this::requestPrefetch), probeMaster(moves)));
     return preparation
         .thenCompose(
             _ ->
@@ -161,6 +162,12 @@ final class RegionReleaser {
                 selectPending(moves).isEmpty()
                     ? Futures.completedVoid()
                     : flushAndHandOver(selectPending(moves), Math.max(0, onlineFlushCount - 1)));
+  }
+
+  private CompletableFuture<Void> probeMaster(List<Move> moves) {
+    return moves.stream().anyMatch(Move::isDrain)
+        ? commitQueue.probeForDrain()
+        : commitQueue.probe();
   }
 
   private CompletableFuture<Void> runHalves(List<Move> moves, int onlineFlushCount) {

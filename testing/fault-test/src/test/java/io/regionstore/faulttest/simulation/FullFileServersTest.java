@@ -631,6 +631,21 @@ class FullFileServersTest {
         .startsWith("AVAILABLE: the disks of");
   }
 
+  @Test
+  void drainsStoppingServerWhileOnlyMetadataLogHasSpace() {
+    Node owner = script.findOwner("first");
+    fillDisksWithoutReserve();
+    setFreeBytes(1536 << 10);
+    script.simulation.runFor(Duration.ofSeconds(2));
+
+    owner.stopGracefully();
+    script.simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(owner.getProcess().isAlive()).isFalse();
+    assertThat(script.get("first")).contains("value");
+    assertCheckAndPurgeSucceed();
+  }
+
   private void restartMastersWithSmallMemtable() {
     for (Node node : script.cluster.getNodes(Node.Role.MASTER)) {
       node.getProcess().kill();
