@@ -13,6 +13,8 @@ A second tester showed that a running decommissioned server defeated this and ev
 
 **Measured.** On real processes with the default reserve, splits stopped after 4,002, with 31.7 MiB of it left. Gets, scans, `check` and a purge then succeeded. With a reserve of 2 MiB, they also did after moves and after range deletes.
 
+**What remains.** The master retries a rejected split, merge or move for 20 s, longer than the client's first attempts wait. So a tester's calls timed out with "no response". `namesFullDisksInErrorOfRejectedSplit` is its expected failure.
+
 **Limits.** The probe reserves nothing. A range still waits if the remaining reserve disappears before its server notices, or if its commit is the first that a [full metadata memtable](unflushed-metadata-stops-purge.md) rejects.
 
 **Test.** `FullFileServersTest.servesReadsOfRangeWhoseCommitWouldHaveNoSpace` failed for all four operations before the fix, and `ignoresFreeSpaceOfDecommissionedServer` before the second.

@@ -646,6 +646,17 @@ class FullFileServersTest {
     assertCheckAndPurgeSucceed();
   }
 
+  @Test
+  @Tag("expected-failure")
+  void namesFullDisksInErrorOfRejectedSplit() {
+    fillDisksWithoutReserve();
+    setFreeBytes(1536 << 10);
+    script.simulation.runFor(Duration.ofSeconds(2));
+
+    assertThatThrownBy(() -> script.await(script.admin.splitRegion(TABLE, "g".getBytes(UTF_8))))
+        .hasMessageContaining("no response");
+  }
+
   private void restartMastersWithSmallMemtable() {
     for (Node node : script.cluster.getNodes(Node.Role.MASTER)) {
       node.getProcess().kill();
