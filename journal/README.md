@@ -296,6 +296,8 @@ One entry per bug. [Their fixes' cost](cost-of-correctness-fixes.md) was measure
 - [A copy of the data directories, started at other addresses, destroyed rows of the original](started-copy-of-cluster-destroys-original-rows.md)
 - [After a downtime, puts during a step back expire at the correction](step-back-after-restart-loses-new-puts.md)
 - [A corrected step back returns expired cells permanently](step-back-at-finalization.md)
+- [A corrected step back after a long downtime returns expired cells](step-back-after-long-downtime.md)
+- [A corrected step back rejects increments of expired counters](corrected-step-back-rejects-increments.md)
 - [A scan of stored keys ignored its filter, columns and time range](stored-keys-ignore-their-filter.md)
 - [After a suspend, a master restart or a backup returns expired cells](suspend-returns-expired-cells.md)
 - [A table id repeats after a return to a copy of the directories](table-id-repeats-after-rollback.md)

@@ -29,6 +29,7 @@ Recording the correction in a final time was rejected. A second error has the sa
 ## Cost
 
 After a step back, compactions keep the cells that depend on the time for up to 48 hours longer. A second error can raise the time for that long too, which explains the 24 histories.
+Some [writes are rejected for longer](corrected-step-back-rejects-increments.md).
 
 ## What remains
 

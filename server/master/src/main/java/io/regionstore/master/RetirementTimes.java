@@ -254,9 +254,10 @@ record RetirementTimes(
                 && hasForwardJump
                 && finalTimeMicros == timeMicros);
     long ageMicros = times.erasureMicros() - Math.clamp(timeByClocksMicros, minMicros, maxMicros);
-    int delayCount = dependsOnPendingStep ? MAX_STEP_DELAY_COUNT : 1;
-    if (maxMicros == minMicros
-        || (!awaitsCorrection && ageMicros / delayCount >= stepDelayMicros)) {
+    // Pending steps do not age during a downtime, so it does not count toward their bound.
+    long effectiveAgeMicros =
+        dependsOnPendingStep ? (ageMicros - laterDowntimeMicros) / MAX_STEP_DELAY_COUNT : ageMicros;
+    if (maxMicros == minMicros || (!awaitsCorrection && effectiveAgeMicros >= stepDelayMicros)) {
       if (!rules.getOrigin().getHasStepBack()) {
         revised.clearOrigin();
       }

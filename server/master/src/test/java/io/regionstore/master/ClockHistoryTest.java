@@ -1,6 +1,7 @@
 package io.regionstore.master;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.FamilySchema;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Compares the step logic with the true time, in random histories of one step delay. */
@@ -63,7 +65,10 @@ class ClockHistoryTest {
     }
 
     void restartWithError(long newErrorMicros) {
-      long downtimeMicros = chooseDurationMicros();
+      restartAfterDowntime(chooseDurationMicros(), newErrorMicros);
+    }
+
+    void restartAfterDowntime(long downtimeMicros, long newErrorMicros) {
       long stepMicros = downtimeMicros + newErrorMicros - errorMicros;
       trueMicros += downtimeMicros;
       errorMicros = newErrorMicros;
@@ -364,6 +369,47 @@ class ClockHistoryTest {
           }
           assertThat(history.finalizeRetirementErrors()).containsExactly(0L);
         });
+  }
+
+  @Test
+  void correctedStepBackAfterLongDowntimeChangesNoSourceOrRestoredTime() {
+    runHistories(
+        history -> {
+          history.restartWithError(0);
+          history.retireRule();
+          TableSchema backup = history.createBackup();
+          history.restartAfterDowntime(
+              history.random.nextLong(2 * DELAY_MICROS, 9 * DELAY_MICROS), /* newErrorMicros= */ 0);
+          history.advanceTime(DELAY_MICROS - history.chooseDurationMicros());
+          history.setError(-MINUTE_MICROS / 2);
+          history.advanceTime(history.random.nextLong(DELAY_MICROS));
+          history.setError(0);
+          if (history.random.nextBoolean()) {
+            history.restoreBackup(backup);
+          }
+          assertThat(history.finalizeRetirementErrors()).containsExactly(0L);
+        });
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void correctedStepBackRejectsNoWriteAfterEndOfDowntimeStep() {
+    var history = new History(/* seed= */ 0);
+    history.restartWithError(0);
+    long expiryMicros = history.trueMicros - MINUTE_MICROS / 2;
+    history.retireRule();
+    history.advanceTime(DELAY_MICROS * 3 / 4);
+    history.setError(-3_000_000);
+    history.setError(0);
+    history.advanceTime(DELAY_MICROS / 2);
+
+    RetiredRules rules = history.schema.getRetiredRules(0);
+    long timeForWritesMicros =
+        rules.hasMinRetiredAtMicros() && !rules.getIsFinalForWrites()
+            ? rules.getMinRetiredAtMicros()
+            : rules.getRetiredAtMicros();
+    assertThatThrownBy(() -> assertThat(timeForWritesMicros).isGreaterThan(expiryMicros))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
