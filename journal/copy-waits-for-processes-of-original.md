@@ -7,3 +7,7 @@
 **Fix.** A change of rights ignores them while the original has a quorum. They stay in `node list`. The first fix marked them as stopped, which [was unsound](moved-coordinators-hide-running-processes.md).
 
 **Test.** `NodePolicyEnforcersTest.ignoresProcessOfOriginalThatCopyOfClusterLacks`.
+
+## Limit
+
+The records of 0.2.0 have no deployment id, so a copy of such a cluster still waits for the original's processes. `ignoresProcessOfOriginalThatEarlierReleaseRecorded` is its expected failure.

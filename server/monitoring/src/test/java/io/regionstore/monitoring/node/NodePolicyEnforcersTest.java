@@ -409,6 +409,20 @@ class NodePolicyEnforcersTest extends NodeClusterFixture {
   }
 
   @Test
+  @Tag("expected-failure")
+  void ignoresProcessOfOriginalThatEarlierReleaseRecorded() {
+    simulation.startProcess("gateway-2");
+    storeRecordOfEarlierRelease(createIdentity("gateway-2", "gateway-2"));
+    serveDeployment(registerOriginalAndChangeDeployment(), /* deploymentId= */ 1);
+
+    Throwable failure = catchThrowable(() -> awaitVersion(1));
+
+    assertThatThrownBy(() -> assertThat(failure).isNull())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("[gateway-2]");
+  }
+
+  @Test
   void ignoresProcessOfOriginalThatCopyOfClusterLacks() {
     // The original's master is stopped while the copy starts.
     registerOriginalAndChangeDeployment().kill();
