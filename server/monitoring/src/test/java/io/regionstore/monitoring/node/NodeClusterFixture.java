@@ -55,7 +55,7 @@ abstract class NodeClusterFixture {
                   "file-server-4"),
               COORDINATORS.stream())
           .toList();
-  private static final Settings SETTINGS =
+  static final Settings SETTINGS =
       new Settings(
           Map.of(
               "coordinators",

@@ -10,21 +10,26 @@ import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.DeploymentCheck;
 import io.regionstore.coordination.DeploymentRecord;
 import io.regionstore.coordination.ProcessContext;
+import io.regionstore.monitoring.history.ClusterHistory;
 import io.regionstore.protocol.GatewaySocket;
 import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.protocol.NodeIdentity;
+import io.regionstore.protocol.NodeMethods;
 import io.regionstore.protocol.NodeRecord;
 import io.regionstore.protocol.NodeRole;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Settings;
 import io.regionstore.security.AccessControl;
+import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.SimulatedProcess;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -462,6 +467,33 @@ class NodePolicyEnforcersTest extends NodeClusterFixture {
   }
 
   @Test
+  void waitsForGatewayWhoseDeregistrationIsClearedDuringPoll() {
+    stopGateway(startGateway("gateway-1", createIdentity("gateway-1", "gateway-1")));
+    // A return to a copy discards this process's registration.
+    simulation.startProcess("gateway-1");
+    unregisteredNames.addAll(COORDINATORS);
+    runForSeconds(5);
+    ProcessContext poller = simulation.startProcess("poller", SETTINGS).getContext();
+    NetworkRule delayRule =
+        simulation
+            .getNetwork()
+            .delayMessages(
+                NetworkRule.matchRequests(NodeMethods.LIST_NODE_HEARTBEATS)
+                    .and(message -> message.source().equals(poller.address())),
+                Duration.ofMillis(800));
+
+    CompletableFuture<Void> poll =
+        new NodePolicyEnforcers(poller, NodeIdentity.getDefaultInstance())
+            .awaitVersion(1, Duration.ZERO);
+    simulation.runFor(Duration.ofMillis(200));
+    assertThat(delayRule.getMatchCount()).isEqualTo(COORDINATORS.size());
+    COORDINATORS.forEach(name -> registerNode(name, NodeRole.COORDINATOR));
+    unregisteredNames.clear();
+
+    assertThatThrownBy(() -> await(poll)).hasMessageContaining("[gateway-1]");
+  }
+
+  @Test
   @Tag("expected-failure")
   void trustsDeregistrationWhileUnregisteredCoordinatorRuns() {
     StartedGateway gateway = startGateway("gateway-1", createIdentity("gateway-1", "gateway-1"));
@@ -513,6 +545,25 @@ class NodePolicyEnforcersTest extends NodeClusterFixture {
 
     assertThatNoException().isThrownBy(() -> awaitVersion(1));
     assertThat(await(createRegistry().readRecords())).noneMatch(NodeRecord::getIsDisplaced);
+  }
+
+  @Test
+  void keepsTombstoneWhilePausedCoordinatorHasStaleHeartbeat() {
+    StartedGateway first = startGateway("first", createIdentity("gateway-1", "first"));
+    processesByName.get("coordinator-1").pause();
+    stopGateway(first);
+    startGateway("second", createIdentity("gateway-1", "second"));
+    simulation.getNetwork().isolate(first.process().getAddress());
+    runForSeconds(10);
+    NodeRegistry registry = createRegistry();
+    List<NodeRecord> recordsDuringPause = await(registry.readRecords());
+
+    processesByName.get("coordinator-1").resume();
+    runForSeconds(10);
+
+    assertThatNoException().isThrownBy(() -> awaitVersion(1));
+    assertThat(recordsDuringPause).anyMatch(NodeRecord::getIsDisplaced);
+    assertThat(await(registry.readRecords())).noneMatch(NodeRecord::getIsDisplaced);
   }
 
   @Test
@@ -591,13 +642,19 @@ class NodePolicyEnforcersTest extends NodeClusterFixture {
     return DeploymentRecord.newBuilder().setDeploymentId(deploymentId).build();
   }
 
-  private static void serveDeployment(SimulatedProcess process, long deploymentId) {
-    process
-        .getContext()
-        .transport()
-        .serve(
-            NodePolicyEnforcers.READ_DEPLOYMENT,
-            _ -> completedFuture(createDeployment(deploymentId)));
+  /** Starts a server's handlers in {@code process}, on a store with {@code deploymentId}. */
+  private void serveDeployment(SimulatedProcess process, long deploymentId) {
+    ProcessContext context = process.getContext();
+    NodeServices.serveAdminMethods(
+        new ProcessContext(
+            context.name(),
+            context.address(),
+            SETTINGS,
+            context.environment(),
+            context.transport(),
+            new ReadOnlyDeploymentStore(deploymentId)),
+        new IdleService(),
+        new ClusterHistory(context.environment()::getWallClockMicros));
   }
 
   private void restartCoordinators(List<String> names) {
@@ -722,5 +779,36 @@ class NodePolicyEnforcersTest extends NodeClusterFixture {
         Futures.invokeOn(
             context.environment().getEventLoop(),
             () -> enforcers.awaitVersion(policyVersion, Duration.ofSeconds(20))));
+  }
+
+  /** A second coordination store, which has only the record at {@link DeploymentCheck#PATH}. */
+  private record ReadOnlyDeploymentStore(long deploymentId) implements CoordinationStore {
+    @Override
+    public CompletableFuture<Optional<VersionedRecord>> read(String path) {
+      var record = new VersionedRecord(createDeployment(deploymentId).toByteArray(), 0);
+      return completedFuture(
+          path.equals(DeploymentCheck.PATH) ? Optional.of(record) : Optional.empty());
+    }
+
+    @Override
+    public CompletableFuture<Boolean> create(String path, byte[] value) {
+      throw new UnsupportedOperationException("create of path=" + path);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> compareAndSet(
+        String path, int expectedVersion, byte[] value) {
+      throw new UnsupportedOperationException("compareAndSet of path=" + path);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> delete(String path, int expectedVersion) {
+      throw new UnsupportedOperationException("delete of path=" + path);
+    }
+
+    @Override
+    public CompletableFuture<List<String>> listChildren(String path) {
+      throw new UnsupportedOperationException("listChildren of path=" + path);
+    }
   }
 }
