@@ -75,3 +75,16 @@ Both had the same seed, and 4 CPUs that the cluster and its clients saturated. N
 
 A round has settled when one `check` finds no split in transition and every region is then online. In that last round, three successive checks took 6, 11 and 14 s, and none reported a violation.
 Regions kept moving meanwhile. The history does not record which region failed the first two polls, so it cannot show whether one stayed in transition.
+
+## 80 minutes
+
+`fault-test soak --duration 80m --seed 3107` ran commit `a20ef78e` on 8 CPUs of its own, twice as many as the three runs above. The machine's other CPUs were overloaded.
+Its 36 cycles had 969 faults, 15,099 splits, 5,354 moves and 2,699,157 acknowledged operations, and no violation. All 22 resources had the trend `plateau`.
+A shutdown of the machine had ended an earlier run with these options, which had no violation in the 19 cycles that were read.
+
+The master's heap stopped growing once the console's history was full:
+
+| median in the 10 minutes from minute | 0 | 10 | 20 | 30 | 40 | 50 | 60 | 70 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| The master's live heap, MiB | 27 | 33 | 36 | 39 | 42 | 44 | 45 | 41 |
+| A file server's disk use, MiB | 299 | 206 | 228 | 281 | 330 | 344 | 388 | 347 |
