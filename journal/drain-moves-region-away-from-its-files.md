@@ -14,7 +14,8 @@ It also qualifies if it misses at most two, and those cannot hold all replicas o
 File servers that a starting target has not reported count as missed. A stopping server still uses every target, since it loses its regions in any case.
 
 At first, file servers that were down counted toward those two. A second tester showed that regression: with two down and one failed link, a source kept a region that it could not read.
-File servers that the source, the target and the master all miss no longer count.
+File servers that the source, the target and the master all miss no longer count, since repair replaces their replicas.
+A third tester showed that it cannot if the master misses the last replica too, so they still count then.
 
 The first condition alone was rejected without a trial: a source would keep regions that it cannot read, although its targets reach a replica of every file.
 
@@ -29,4 +30,4 @@ Moves by an operator, by the balancer or for a merge are not checked.
 ## Tests
 
 Both cases of `RackPartitionTest.defersDrainUntilTargetReachesFlushedFiles` failed without the fix. `drainsToTargetsThatReachOneOfThreeReplicas` covers the second condition.
-`drainsToTargetsThatAlsoMissStoppedFileServers` failed with the regression.
+`drainsToTargetsThatAlsoMissStoppedFileServers` and `defersDrainIfOnlySourceMayReachLastReplica` failed with the two regressions.

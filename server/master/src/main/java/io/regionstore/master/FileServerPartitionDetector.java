@@ -101,14 +101,17 @@ final class FileServerPartitionDetector {
             .map(RemoteServer::getFailureDomain)
             .distinct()
             .count();
-    // Repair replaces the replicas of a file server that the master misses too.
-    long downCount =
+    List<String> namesMissedWithMaster =
         knownFileServers.stream()
             .filter(it -> !it.isOperational())
             .map(RemoteServer::getName)
-            .filter(source.missedFileServerNames::contains)
             .filter(target.missedFileServerNames::contains)
-            .count();
+            .toList();
+    // Repair replaces the replicas that all three miss, if the master reaches the remaining one.
+    int downCount =
+        source.missedFileServerNames.containsAll(namesMissedWithMaster)
+            ? namesMissedWithMaster.size()
+            : 0;
     return missedOnlyByTargetCount == 0
         || (missedCount - downCount < FileRecords.REPLICA_COUNT
             && missedOnlyByTargetCount < sourceDomainCount);

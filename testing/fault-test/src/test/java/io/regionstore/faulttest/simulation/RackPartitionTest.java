@@ -111,6 +111,23 @@ class RackPartitionTest {
     assertThat(script.get("a")).contains("value");
   }
 
+  @Test
+  void defersDrainIfOnlySourceMayReachLastReplica() {
+    ScriptedCluster script = startCluster();
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    addFileServers(script);
+    addFileServers(script);
+    List<Node> fileServers = script.cluster.getNodes(Node.Role.FILE_SERVER);
+
+    script.partitionNode(fileServers.get(9), script.cluster.getNodes(Node.Role.MASTER));
+    script.partitionNode(fileServers.get(9), servers.subList(1, 3));
+    fileServers.subList(10, 12).forEach(it -> it.getProcess().kill());
+    script.partitionNode(servers.getFirst(), fileServers.subList(3, 6));
+    script.simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(script.findOwner("a")).isEqualTo(servers.getFirst());
+  }
+
   @ParameterizedTest
   @CsvSource({"1, false", "2, false", "1, true", "2, true"})
   void keepsMasterIfStandbySharesPartition(int partitionedServerCount, boolean restartsStandby) {
