@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.regionstore</groupId>
   <artifactId>regionstore-compare</artifactId>
-  <version>0.2.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>The comparison with HBase. No module of the product depends on it.</description>
 

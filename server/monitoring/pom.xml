@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.regionstore</groupId>
     <artifactId>regionstore-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.4.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>regionstore-monitoring</artifactId>

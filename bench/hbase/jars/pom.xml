@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.regionstore</groupId>
   <artifactId>regionstore-hbase-jars</artifactId>
-  <version>0.2.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>
     Copies HBase and HDFS to target/dependency. It has no parent, so that they run with their own
