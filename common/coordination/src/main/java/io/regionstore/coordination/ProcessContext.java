@@ -3,6 +3,8 @@ package io.regionstore.coordination;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.Feature;
+import io.regionstore.runtime.FeatureGate;
 import io.regionstore.runtime.Settings;
 
 /** What a server role is given, by the launcher or by a simulation. */
@@ -12,14 +14,38 @@ public record ProcessContext(
     Settings settings,
     Environment environment,
     Transport transport,
-    CoordinationStore coordinationStore) {
+    CoordinationStore coordinationStore,
+    FeatureGate features) {
+  /** Creates the context of a process in a new cluster, which has every feature. */
+  public ProcessContext(
+      String name,
+      Address address,
+      Settings settings,
+      Environment environment,
+      Transport transport,
+      CoordinationStore coordinationStore) {
+    this(
+        name,
+        address,
+        settings,
+        environment,
+        transport,
+        coordinationStore,
+        new FeatureGate(Feature.SUPPORTED_LEVEL));
+  }
+
+  public ProcessContext withFeatures(FeatureGate newFeatures) {
+    return new ProcessContext(
+        name, address, settings, environment, transport, coordinationStore, newFeatures);
+  }
+
   public ProcessContext withTransport(Transport newTransport) {
     return new ProcessContext(
-        name, address, settings, environment, newTransport, coordinationStore);
+        name, address, settings, environment, newTransport, coordinationStore, features);
   }
 
   public ProcessContext withSettings(Settings newSettings) {
     return new ProcessContext(
-        name, address, newSettings, environment, transport, coordinationStore);
+        name, address, newSettings, environment, transport, coordinationStore, features);
   }
 }

@@ -1,0 +1,29 @@
+package io.regionstore.runtime;
+
+import java.util.Arrays;
+
+/**
+ * A stored format or a message among servers that an earlier release cannot read, with the feature
+ * level that enables it. A released level never gains a feature.
+ */
+public enum Feature {
+  /** The records of backup jobs and bulk loads. */
+  BACKUP_JOBS(2);
+
+  /** The level of a cluster that release 0.3.0 or an earlier one has created. */
+  public static final int BASE_LEVEL = 1;
+
+  /** The highest level that this build supports, and the level of a cluster that it creates. */
+  public static final int SUPPORTED_LEVEL =
+      Arrays.stream(values()).mapToInt(Feature::getLevel).max().orElse(BASE_LEVEL);
+
+  private final int level;
+
+  Feature(int level) {
+    this.level = level;
+  }
+
+  public int getLevel() {
+    return level;
+  }
+}
