@@ -18,16 +18,19 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
 
 /**
  * All that a simulated cluster has stored, as a ZIP archive: {@code records/VERSION/PATH} for the
- * coordination store, and {@code disks/SERVER/FILE} for the file servers.
+ * coordination store, {@code disks/SERVER/FILE} for the file servers, and {@code backup/FILE} for
+ * backups.
  */
 record ClusterImage(NavigableMap<String, byte[]> contentsByName) {
   private static final Pattern RECORD_NAME = Pattern.compile("records/([0-9]+)(/.*)");
+  private static final String BACKUP_PREFIX = "backup/";
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   static ClusterImage capture(SimulatedCluster cluster) throws IOException {
@@ -60,6 +63,25 @@ record ClusterImage(NavigableMap<String, byte[]> contentsByName) {
       for (Map.Entry<String, byte[]> entry : contentsByName.entrySet()) {
         archive.putNextEntry(new ZipEntry(entry.getKey()));
         archive.write(entry.getValue());
+      }
+    }
+  }
+
+  void addBackups(Path backupDirectory) throws IOException {
+    try (Stream<Path> paths = Files.walk(backupDirectory)) {
+      for (Path path : paths.filter(Files::isRegularFile).toList()) {
+        contentsByName.put(
+            BACKUP_PREFIX + backupDirectory.relativize(path), Files.readAllBytes(path));
+      }
+    }
+  }
+
+  void extractBackups(Path backupDirectory) throws IOException {
+    for (Map.Entry<String, byte[]> entry : contentsByName.entrySet()) {
+      if (entry.getKey().startsWith(BACKUP_PREFIX)) {
+        Path path = backupDirectory.resolve(entry.getKey().substring(BACKUP_PREFIX.length()));
+        Files.createDirectories(path.getParent());
+        Files.write(path, entry.getValue());
       }
     }
   }

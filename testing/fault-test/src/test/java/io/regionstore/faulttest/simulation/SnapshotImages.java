@@ -10,7 +10,6 @@ import io.regionstore.client.Retention;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.simulation.Simulation;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -19,11 +18,10 @@ import java.util.stream.Stream;
 
 /**
  * Creates and checks a {@link ClusterImage} that has a snapshot, a dropped clone, a merged region,
- * a range tombstone and, under {@code backup/}, two backups.
+ * a range tombstone and two backups.
  */
 final class SnapshotImages {
   private static final int FILE_SERVER_COUNT = 3;
-  private static final String BACKUP_PREFIX = "backup/";
   private static final List<String> INITIAL_VALUES = List.of("a", "b", "c", "d", "e", "f");
   private static final List<String> FINAL_VALUES = List.of("a", "rewritten", "d", "e", "f");
 
@@ -53,18 +51,12 @@ final class SnapshotImages {
     script.cluster.getNodes().forEach(Node::losePower);
 
     ClusterImage image = ClusterImage.capture(script.cluster);
-    try (Stream<Path> paths = Files.walk(backupDirectory)) {
-      for (Path path : paths.filter(Files::isRegularFile).toList()) {
-        image
-            .contentsByName()
-            .put(BACKUP_PREFIX + backupDirectory.relativize(path), Files.readAllBytes(path));
-      }
-    }
+    image.addBackups(backupDirectory);
     return image;
   }
 
   static void checkImage(ClusterImage image, Path backupDirectory) throws IOException {
-    extractBackups(image, backupDirectory);
+    image.extractBackups(backupDirectory);
     var script = new ScriptedCluster(image.restore(new Simulation(2), FILE_SERVER_COUNT));
 
     assertThat(script.scanValues(TABLE)).isEqualTo(FINAL_VALUES);
@@ -80,15 +72,5 @@ final class SnapshotImages {
         .containsOnly(INITIAL_VALUES);
     assertThat(script.scanValues("second")).isEqualTo(FINAL_VALUES);
     assertThat(script.await(script.admin.checkCluster()).violations()).isEmpty();
-  }
-
-  private static void extractBackups(ClusterImage image, Path backupDirectory) throws IOException {
-    for (Map.Entry<String, byte[]> entry : image.contentsByName().entrySet()) {
-      if (entry.getKey().startsWith(BACKUP_PREFIX)) {
-        Path path = backupDirectory.resolve(entry.getKey().substring(BACKUP_PREFIX.length()));
-        Files.createDirectories(path.getParent());
-        Files.write(path, entry.getValue());
-      }
-    }
   }
 }

@@ -45,7 +45,12 @@ class StoredDataTest {
   private static final String LARGE_VALUE = "large".repeat(60_000);
 
   @ParameterizedTest
-  @ValueSource(strings = {"/stored-data/format-1.zip", "/stored-data/format-2.zip"})
+  @ValueSource(
+      strings = {
+        "/stored-data/format-1.zip",
+        "/stored-data/format-2.zip",
+        "/stored-data/0.3.0.zip"
+      })
   void opensTheDataOfARelease(String resourceName) throws IOException {
     checkImage(readImage(resourceName));
   }
@@ -72,7 +77,11 @@ class StoredDataTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = "/stored-data/format-2-snapshots-and-backup.zip")
+  @ValueSource(
+      strings = {
+        "/stored-data/format-2-snapshots-and-backup.zip",
+        "/stored-data/0.3.0-snapshots-and-backup.zip"
+      })
   void opensTheSnapshotsAndBackupsOfARelease(String resourceName, @TempDir Path directory)
       throws IOException {
     SnapshotImages.checkImage(readImage(resourceName), directory);
@@ -86,6 +95,35 @@ class StoredDataTest {
     if (outputPath != null) {
       image.write(Path.of(outputPath));
     }
+  }
+
+  @Test
+  void keepsCellsExpiredThatExpiredInPendingDowntime(@TempDir Path directory) throws IOException {
+    ScriptedCluster script =
+        ClockStepImages.openImage(
+            readImage("/stored-data/0.3.0-pending-downtime.zip"), Duration.ofHours(13), directory);
+
+    ClockStepImages.checkTables(script, List.of("age-0h"));
+  }
+
+  /** The same image is also that of a short stop, after which the clocks were 12 hours ahead. */
+  @Test
+  void revealsLiveCellsIfPendingDowntimeWasClockError(@TempDir Path directory) throws IOException {
+    ScriptedCluster script =
+        ClockStepImages.openImage(
+            readImage("/stored-data/0.3.0-pending-downtime.zip"), Duration.ofHours(1), directory);
+
+    ClockStepImages.checkTables(script, List.of("age-0h", "age-18h"));
+  }
+
+  @Test
+  void revealsLiveCellsIfPendingJumpIsCorrectedBeforeUpgrade(@TempDir Path directory)
+      throws IOException {
+    ScriptedCluster script =
+        ClockStepImages.openImage(
+            readImage("/stored-data/0.3.0-pending-jump.zip"), Duration.ofHours(1), directory);
+
+    ClockStepImages.checkTables(script, List.of("age-0h", "age-18h"));
   }
 
   @Test
