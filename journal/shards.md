@@ -54,7 +54,7 @@ logs commit. They gained reads only 6 to 22%. So a process gets one shard per tw
 The default local cluster on 8 cores remains 3 × 1.
 
 Shared connections tied on the servers and saved the client a tenth of its CPU time. They are not the default, because every read of another shard would cross threads twice, and one shard's
-long step would delay the requests of all. Reads were not measured with them. The forwarding remains, since a 0.1 client knows no shard index.
+long step would delay the requests of all. Reads were not measured with them. The forwarding remained [until 0.4.0](old-clients.md), since a 0.1 client knows no shard index.
 
 ## One port
 

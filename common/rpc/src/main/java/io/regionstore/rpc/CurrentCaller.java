@@ -47,25 +47,6 @@ public record CurrentCaller(
     return Objects.requireNonNullElse(CURRENT.getIfExists(), NONE);
   }
 
-  /** Returns {@code action}, made to see the present caller on whichever thread runs it. */
-  public static Runnable propagateCaller(Runnable action) {
-    // Several threads may work for the call at once, so they cannot share its arrays.
-    CurrentCaller source = getCaller();
-    var caller =
-        new CurrentCaller(
-            source.description,
-            source.clusterId,
-            source.startNanos,
-            source.timeoutNanos,
-            ArrayScope.UNPOOLED);
-    return () ->
-        caller.invokeHandler(
-            () -> {
-              action.run();
-              return caller;
-            });
-  }
-
   /** Returns the failure of a request that is not started because it {@link #isExpired}. */
   public static StoreException createExpiryError() {
     return new RpcException(ErrorCode.UNAVAILABLE, EXPIRY_MESSAGE);

@@ -5,11 +5,14 @@ import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.CoordinationStore.VersionedRecord;
 import io.regionstore.coordination.DeploymentCheck;
 import io.regionstore.coordination.ProcessContext;
+import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.LocateResponse;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.CallOptions;
 import io.regionstore.rpc.ClusterTransport;
+import io.regionstore.rpc.CurrentCaller;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
@@ -28,6 +31,14 @@ import java.util.function.Supplier;
  * exists. So the process has it before it learns of a peer or hosts a region.
  */
 public final class ClusterBinding implements Transport, CoordinationStore {
+
+  // Ranges of the calls of clients.
+  private static final int MIN_NODE_METHOD_ID = 120;
+  private static final int MIN_SNAPSHOT_METHOD_ID = 140;
+  private static final int MAX_BACKUP_METHOD_ID = 169;
+
+  private static final String OLD_CLIENT_MESSAGE =
+      "the request has no cluster id, so it could be meant for another cluster. Clients of 0.1.0 and 0.2.0 are no longer served: upgrade the client library or command line to 0.3.0 or later";
 
   // The calls among masters, region servers and file servers.
   private static final int MIN_PEER_METHOD_ID = 200;
@@ -77,9 +88,26 @@ public final class ClusterBinding implements Transport, CoordinationStore {
                   ? handler.apply(request)
                   : Futures.fail(
                       ErrorCode.UNAVAILABLE, "the server has not read its cluster id yet"));
+    } else if (isTableMethod(method)) {
+      transport.serve(
+          method,
+          request ->
+              CurrentCaller.getCaller().clusterId() == CallOptions.NO_CLUSTER_ID
+                  ? Futures.fail(ErrorCode.INVALID_ARGUMENT, OLD_CLIENT_MESSAGE)
+                  : handler.apply(request));
     } else {
       transport.serve(method, handler);
     }
+  }
+
+  /**
+   * Returns whether {@code method} reads or changes tables, snapshots or backups. A client makes
+   * such a call only after a lookup, whose response has the cluster id.
+   */
+  private static boolean isTableMethod(RpcMethod<?, ?> method) {
+    int id = method.id();
+    return (id < MIN_NODE_METHOD_ID && id != AdminMethods.GET_CLUSTER_STATUS.id())
+        || (id >= MIN_SNAPSHOT_METHOD_ID && id <= MAX_BACKUP_METHOD_ID);
   }
 
   @Override

@@ -6,7 +6,6 @@ import io.regionstore.protocol.ClusterMapUpdate;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.LocateResponse;
-import io.regionstore.protocol.RangeIndex;
 import io.regionstore.protocol.RegionLocation;
 import io.regionstore.protocol.TableSchema;
 import java.util.Collections;
@@ -28,12 +27,6 @@ public final class ClusterMap {
   private final Map<Long, TableSchema> schemasById = new HashMap<>();
   private final Map<String, TableSchema> schemasByName = new HashMap<>();
   private final Map<Long, NavigableMap<ByteString, RegionLocation>> locationsByTableId =
-      new HashMap<>();
-
-  private record ProcessTable(String address, long tableId) {}
-
-  /** The cached results of {@link #getLocationsAt}. */
-  private final Map<ProcessTable, RangeIndex<RegionLocation>> locationsByProcessTable =
       new HashMap<>();
 
   private ClusterInfo clusterInfo = ClusterInfo.getDefaultInstance();
@@ -97,25 +90,6 @@ public final class ClusterMap {
     return locations.hasNext() ? locations.next() : null;
   }
 
-  /** Returns the regions of a table that the process at {@code address} hosts. */
-  public RangeIndex<RegionLocation> getLocationsAt(String address, long tableId) {
-    NavigableMap<ByteString, RegionLocation> locations = locationsByTableId.get(tableId);
-    return locations == null
-        ? indexLocations(List.of())
-        : locationsByProcessTable.computeIfAbsent(
-            new ProcessTable(address, tableId),
-            _ ->
-                indexLocations(
-                    locations.values().stream()
-                        .filter(location -> location.getAddress().equals(address))
-                        .toList()));
-  }
-
-  private static RangeIndex<RegionLocation> indexLocations(List<RegionLocation> locations) {
-    return new RangeIndex<>(
-        locations, location -> new KeyRange(location.getStartKey(), location.getEndKey()));
-  }
-
   /** Responds to {@code request}, unless this map lacks its table. */
   public Optional<LocateResponse> locate(LocateRequest request, long clusterTimeMicros) {
     TableSchema schema = schemasByName.get(request.getTableName());
@@ -167,8 +141,6 @@ public final class ClusterMap {
     // A lower daughter replaces its parent here, and a merged region its lower parent.
     RegionLocation replaced = locations.put(location.getStartKey(), location);
     digest ^= hashLocation(location) ^ hashLocation(replaced);
-    invalidateCachedLocations(location);
-    invalidateCachedLocations(replaced);
     if (replaced != null && replaced.getEndKey().equals(location.getEndKey())) {
       return;
     }
@@ -177,18 +149,10 @@ public final class ClusterMap {
             && KeyRange.of(location).contains(nextKey); ) {
       RegionLocation upperParent = locations.remove(nextKey);
       digest ^= hashLocation(upperParent);
-      invalidateCachedLocations(upperParent);
-    }
-  }
-
-  private void invalidateCachedLocations(@Nullable RegionLocation changed) {
-    if (changed != null && !locationsByProcessTable.isEmpty()) {
-      locationsByProcessTable.remove(new ProcessTable(changed.getAddress(), changed.getTableId()));
     }
   }
 
   private void removeTable(long tableId) {
-    locationsByProcessTable.keySet().removeIf(key -> key.tableId() == tableId);
     TableSchema schema = schemasById.remove(tableId);
     if (schema != null) {
       schemasByName.remove(schema.getName(), schema);

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.regionstore.protocol.ClusterMapUpdate;
 import io.regionstore.protocol.RegionLocation;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MergedLocationTest {
@@ -14,13 +15,20 @@ class MergedLocationTest {
     RegionLocation merged = createLocation(4, "", "q");
     RegionLocation last = createLocation(3, "q", "");
     ClusterMap map = createMap(createLocation(1, "", "h"), createLocation(2, "h", "q"), last);
-    assertThat(map.getLocationsAt("server:1", 1).getValues()).hasSize(3);
+    assertThat(listLocations(map)).hasSize(3);
 
     map.applyUpdate(ClusterMapUpdate.newBuilder().addLocations(merged).build());
 
     assertThat(map.findLocation(1, ByteString.copyFromUtf8("k"), false)).isEqualTo(merged);
-    assertThat(map.getLocationsAt("server:1", 1).getValues()).containsExactly(merged, last);
+    assertThat(listLocations(map)).containsExactly(merged, last);
     assertThat(map.getDigest()).isEqualTo(createMap(merged, last).getDigest());
+  }
+
+  private static List<RegionLocation> listLocations(ClusterMap map) {
+    return Stream.of("", "h", "q")
+        .map(key -> map.findLocation(1, ByteString.copyFromUtf8(key), false))
+        .distinct()
+        .toList();
   }
 
   private static ClusterMap createMap(RegionLocation... locations) {

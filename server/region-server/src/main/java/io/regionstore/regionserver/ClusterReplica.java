@@ -12,7 +12,6 @@ import io.regionstore.protocol.HeartbeatRequest;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.LocateResponse;
 import io.regionstore.protocol.MemtableUsage;
-import io.regionstore.protocol.RangeIndex;
 import io.regionstore.protocol.RegionLocation;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.Environment;
@@ -132,10 +131,6 @@ final class ClusterReplica implements ClusterView {
 
   ClusterInfo getClusterInfo() {
     return map.getClusterInfo();
-  }
-
-  RangeIndex<RegionLocation> getLocationsAt(String address, long tableId) {
-    return map.getLocationsAt(address, tableId);
   }
 
   Optional<LocateResponse> locate(LocateRequest request) {

@@ -21,8 +21,6 @@ import io.regionstore.protocol.HeartbeatResponse;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.LocateResponse;
 import io.regionstore.protocol.OpenRegionsRequest;
-import io.regionstore.protocol.RangeIndex;
-import io.regionstore.protocol.RegionLocation;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegisterRequest;
 import io.regionstore.protocol.RequestReport;
@@ -224,11 +222,6 @@ public final class RegionServer implements Service {
   public @Nullable String findTableName(long tableId) {
     TableSchema schema = cluster.findSchema(tableId);
     return schema == null ? null : schema.getName();
-  }
-
-  /** Returns the last known locations of a table's regions on all shards of this process. */
-  RangeIndex<RegionLocation> getLocalLocations(long tableId) {
-    return cluster.getLocationsAt(addressText, tableId);
   }
 
   @Override

@@ -57,20 +57,12 @@ public final class ShardedRegionServer implements Service {
 
   /** Takes one context per shard, in index order. Each has the settings of the whole process. */
   public ShardedRegionServer(List<ProcessContext> contexts) {
-    var routers = new ArrayList<ShardRouter>();
     var processBudgets = new ProcessBudgets();
     for (ProcessContext context : contexts) {
-      int shardIndex = context.address().shardIndex();
-      routers.add(
-          new ShardRouter(
-              context,
-              routers,
-              tableId -> shards.get(shardIndex).server.getLocalLocations(tableId)));
       shards.add(
           new Shard(
-              context
-                  .withSettings(ShardSettings.divideSettings(context.settings(), contexts.size()))
-                  .withTransport(contexts.size() == 1 ? context.transport() : routers.getLast()),
+              context.withSettings(
+                  ShardSettings.divideSettings(context.settings(), contexts.size())),
               processBudgets));
     }
   }

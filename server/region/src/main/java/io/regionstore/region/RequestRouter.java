@@ -15,11 +15,13 @@ final class RequestRouter {
 
   private final HostContext host;
   private final String ownAddress;
+  private final int ownShardIndex;
   private final HeldRejections heldRejections;
 
   RequestRouter(HostContext host, Address ownAddress, HeldRejections heldRejections) {
     this.host = host;
     this.ownAddress = ownAddress.toString();
+    this.ownShardIndex = ownAddress.shardIndex();
     this.heldRejections = heldRejections;
   }
 
@@ -99,7 +101,10 @@ final class RequestRouter {
       }
       RegionLocation location =
           host.cluster().findLocation(tableId, ByteString.copyFrom(key), isReverse);
-      if (location != null && location.getAddress().equals(ownAddress) && region == null) {
+      if (location != null
+          && location.getAddress().equals(ownAddress)
+          && location.getShardIndex() == ownShardIndex
+          && region == null) {
         // The region is about to open here, or the map is about to show that it has left.
         return Rejections.OFFLINE;
       }

@@ -24,8 +24,7 @@ import org.junit.jupiter.api.Test;
 
 /** The servers reject requests that the client library would never send. */
 class BackupProtocolTest extends BackupFixture {
-  private final Transport transport =
-      script.cluster.startClientProcess("caller").getContext().transport();
+  private final Transport transport = script.cluster.createClientTransport("caller");
 
   @Test
   void readsOnlyWithinStoreFilesOfNamedTable() {

@@ -8,6 +8,14 @@ import io.regionstore.client.UndoMode;
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.DeploymentCheck;
 import io.regionstore.coordination.DeploymentRecord;
+import io.regionstore.protocol.AdminMethods;
+import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.DropTableRequest;
+import io.regionstore.protocol.ScanRequest;
+import io.regionstore.protocol.WriteRequest;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
@@ -55,7 +63,31 @@ class ClusterIdentityTest {
         .doesNotContain(server.getName());
   }
 
-  /** This is all that protects a client that sends no cluster id. */
+  @Test
+  void rejectsTableCallsWithoutClusterId() {
+    script.put("row", "first");
+    Node owner = script.findOwner("row");
+    long tableId = script.getTableId();
+
+    for (CompletableFuture<?> call :
+        List.of(
+            callWithoutClusterId(
+                owner,
+                DataMethods.SCAN,
+                ScanRequest.newBuilder().setTableId(tableId).setSchemaVersion(1).build()),
+            callWithoutClusterId(
+                owner, DataMethods.WRITE, new WriteRequest(tableId, 1, new byte[0], 0)),
+            callWithoutClusterId(
+                script.cluster.getActiveMaster(),
+                AdminMethods.DROP_TABLE,
+                DropTableRequest.newBuilder().setTableName(TABLE).build()))) {
+      Throwable failure = script.simulation.awaitFailure(call, Duration.ofMinutes(1));
+      assertThat(failure).hasMessageContaining("upgrade the client library");
+      assertThat(StoreException.getCode(failure)).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+    }
+    assertThat(script.scanValues(TABLE)).containsExactly("first");
+  }
+
   @Test
   void laterClusterAssignsHigherTableIds() {
     var simulation = new Simulation(1);
@@ -64,6 +96,16 @@ class ClusterIdentityTest {
     later.await(later.admin.createTable(ScriptedCluster.defineTable()));
 
     assertThat(later.getTableId()).isGreaterThan(script.getTableId());
+  }
+
+  private <Q, R> CompletableFuture<R> callWithoutClusterId(
+      Node server, RpcMethod<Q, R> method, Q request) {
+    return script
+        .cluster
+        .startClientProcess("old-client-" + method.id())
+        .getContext()
+        .transport()
+        .call(server.getAddress(), method, request, Duration.ofSeconds(10));
   }
 
   /** Makes the processes that start from now on members of another cluster. */

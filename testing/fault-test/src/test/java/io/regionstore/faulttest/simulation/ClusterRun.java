@@ -208,9 +208,7 @@ final class ClusterRun {
         adminClient.getAsyncAdmin().createTable(workload.defineExpiryTable()), TIMEOUT);
     for (int index = 1; index <= CLIENT_COUNT; index++) {
       SimulatedProcess process = startClientProcess("client-" + index);
-      workload.startClient(
-          process.getContext().environment(),
-          index == 1 ? cluster.createShardUnawareClient(process) : cluster.createClient(process));
+      workload.startClient(process.getContext().environment(), cluster.createClient(process));
     }
     workload.startAdmin(adminEnvironment, adminClient);
     workload.startExpiryChecks(adminEnvironment, adminClient);

@@ -205,7 +205,7 @@ class FullFileServersTest {
   void rejectsOnlyTheWaitingRowOfADeferredGet() {
     Node owner = script.findOwner("first");
     GetRequest request = createGetRequest("first", "large");
-    var transport = script.cluster.startClientProcess("caller").getContext().transport();
+    var transport = script.cluster.createClientTransport("caller");
     setFreeBytes(0);
     CompletableFuture<?> write = appendToLargeRow();
     runWithoutFreeSpace(Duration.ofSeconds(3));

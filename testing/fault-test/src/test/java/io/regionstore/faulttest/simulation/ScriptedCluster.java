@@ -120,9 +120,7 @@ final class ScriptedCluster {
     TableRequest request = TableRequest.newBuilder().setTableName(TABLE).build();
     return await(
         cluster
-            .startClientProcess("client-" + ++clientCount)
-            .getContext()
-            .transport()
+            .createClientTransport("client-" + ++clientCount)
             .call(
                 cluster.getActiveMaster().getAddress(),
                 AdminMethods.DESCRIBE_TABLE,
@@ -196,9 +194,7 @@ final class ScriptedCluster {
   /** Calls {@code server} without the client library. */
   <Q, R> CompletableFuture<R> callServer(Node server, RpcMethod<Q, R> method, Q request) {
     return cluster
-        .startClientProcess("caller")
-        .getContext()
-        .transport()
+        .createClientTransport("caller")
         .call(server.getAddress(), method, request, TIMEOUT);
   }
 

@@ -2,11 +2,18 @@ package io.regionstore.faulttest.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.regionstore.client.AsyncTable;
 import io.regionstore.client.RegionInfo;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
 import io.regionstore.client.ServerInfo;
+import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.GetRequest;
+import io.regionstore.protocol.GetResponse;
+import io.regionstore.protocol.RegionLocation;
+import io.regionstore.protocol.Rejection;
+import io.regionstore.region.RegionSettings;
 import io.regionstore.simulation.Simulation;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -15,6 +22,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Region servers with three shards, each of which owns regions of the table. */
 class ShardsTest {
@@ -39,12 +48,45 @@ class ShardsTest {
   }
 
   @Test
-  void forwardsEveryRequestTypeOfAShardUnawareClient() {
-    AsyncTable table =
-        script
-            .cluster
-            .createShardUnawareClient(script.cluster.startClientProcess("unaware"))
-            .getAsyncTable(ScriptedCluster.TABLE);
+  void rejectsRowOfSiblingShardWithItsLocation() {
+    Node server = servers.getFirst();
+    GetRequest request =
+        GetRequest.newBuilder()
+            .setTableId(script.getTableId())
+            .setSchemaVersion(script.getSchema().getVersion())
+            .addAllKeys(
+                KEYS.stream()
+                    .filter(key -> script.findOwner(key).equals(server))
+                    .map(ByteString::copyFromUtf8)
+                    .toList())
+            .build();
+    script.simulation.runFor(Duration.ofSeconds(1));
+
+    GetResponse response = script.await(script.callServer(server, DataMethods.GET, request));
+
+    assertThat(response.getRejectionsList())
+        .allMatch(rejection -> rejection.getReason() == Rejection.Reason.NOT_SERVING)
+        .map(Rejection::getLocation)
+        .allMatch(location -> location.getAddress().equals(server.getAddress().toString()))
+        .map(RegionLocation::getShardIndex)
+        .containsOnly(1, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "2", "4"})
+  void servesEveryRequestTypeDespiteStaleShardIndexes(String newShardCount) {
+    AsyncTable table = script.table;
+    script.await(table.getAll(KEY_BYTES));
+    List<Node> formerOwners = KEYS.stream().map(script::findOwner).toList();
+    for (Node server : servers) {
+      server.getProcess().kill();
+      server.overrideSetting(RegionSettings.SHARD_COUNT, newShardCount);
+      server.start();
+    }
+    script.simulation.runFor(Duration.ofSeconds(10));
+    for (int index = 0; index < REGION_COUNT; index++) {
+      script.moveRegion(KEYS.get(index), formerOwners.get(index));
+    }
 
     script.await(
         table.mutateBatch(

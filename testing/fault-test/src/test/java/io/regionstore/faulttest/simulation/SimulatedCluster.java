@@ -13,6 +13,8 @@ import io.regionstore.master.MasterSettings;
 import io.regionstore.protocol.MasterRecord;
 import io.regionstore.region.RegionSettings;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.ClusterTransport;
+import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Settings;
 import io.regionstore.simulation.SimulatedDisk.FailureMode;
 import io.regionstore.simulation.SimulatedProcess;
@@ -133,10 +135,14 @@ final class SimulatedCluster {
     return connectClient(process.getContext());
   }
 
-  /** Returns a client that sends every request to shard 0, which forwards it. */
-  RegionStoreClient createShardUnawareClient(SimulatedProcess process) {
-    ProcessContext context = process.getContext();
-    return connectClient(context.withTransport(new ShardUnawareTransport(context.transport())));
+  /** Starts a client process, and returns its transport, whose calls carry the cluster id. */
+  Transport createClientTransport(String processName) {
+    var transport = new ClusterTransport(startClientProcess(processName).getContext().transport());
+    transport.adoptClusterId(
+        DeploymentCheck.parseRecord(
+                simulation.getCoordination().read(DeploymentCheck.PATH).orElseThrow())
+            .getDeploymentId());
+    return transport;
   }
 
   private RegionStoreClient connectClient(ProcessContext context) {

@@ -31,8 +31,7 @@ class WriteOverloadTest {
   private final ScriptedCluster script = new ScriptedCluster(1, defineTable(), Map.of());
   private final long tableId = script.getTableId();
   private final Node owner = script.findOwner("a");
-  private final Transport transport =
-      script.cluster.startClientProcess("caller").getContext().transport();
+  private final Transport transport = script.cluster.createClientTransport("caller");
 
   @Test
   void rejectsRequestWithoutParsingItOnlyWhileOverloaded() {
