@@ -18,6 +18,11 @@
     </dependency>
     <dependency>
       <groupId>io.regionstore</groupId>
+      <artifactId>regionstore-launcher</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.regionstore</groupId>
       <artifactId>regionstore-workload</artifactId>
       <version>${project.version}</version>
     </dependency>

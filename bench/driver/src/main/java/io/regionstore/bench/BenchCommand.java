@@ -5,6 +5,7 @@ import io.regionstore.commandsupport.ClientArguments;
 import io.regionstore.commandsupport.OutputArguments;
 import io.regionstore.rpc.Address;
 import io.regionstore.workload.Benchmark;
+import io.regionstore.workload.ClusterProbe;
 import io.regionstore.workload.DebtBenchmark;
 import io.regionstore.workload.DebtOptions;
 import io.regionstore.workload.FleetBenchmark;
@@ -108,7 +109,7 @@ public final class BenchCommand {
   @Command(
       name = "scenario",
       description =
-          "Measure capacity, hold the fleet's load through an overload, heavy work or a fault, then audit every row. You cause a fault when prompted; 'bench local --scenario' causes it itself.",
+          "Hold the fleet's load through an overload, heavy work or a fault, then audit every row. You cause a fault when prompted; 'bench local --scenario' causes it itself.",
       footer = "%nExample:%n  regionstore bench scenario overload --load 3")
   int runScenario(
       @Parameters(paramLabel = "NAME", description = "One of: ${COMPLETION-CANDIDATES}.")
@@ -121,7 +122,9 @@ public final class BenchCommand {
     return runBenchmark(
         cluster,
         output,
-        driver -> new ScenarioBenchmark(scenario, driver, fault, options, output::printProgress));
+        driver ->
+            new ScenarioBenchmark(
+                scenario, driver, fault, ClusterProbe.NONE, options, output::printProgress));
   }
 
   private static int runBenchmark(

@@ -1,5 +1,6 @@
 package io.regionstore.bench;
 
+import io.regionstore.bench.local.BuildDriver;
 import io.regionstore.client.Admin;
 import io.regionstore.client.ClientOptions;
 import io.regionstore.client.FamilyDefinition;
@@ -12,14 +13,15 @@ import io.regionstore.client.TableChange;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.client.UndoMode;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.Credential;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.workload.ClusterDriver;
 import io.regionstore.workload.ClusterDriver.ClientGroup;
 import io.regionstore.workload.ClusterDriver.GroupLayout;
-import io.regionstore.workload.ScenarioDriver;
 import io.regionstore.workload.ScenarioDriver.FilteringConnection;
 import io.regionstore.workload.StoreDriver.Region;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +33,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Runs benchmarks on a regionstore cluster through the Java client, or a gateway. */
-public final class RegionStoreDriver implements ClusterDriver, ScenarioDriver, AutoCloseable {
+public final class RegionStoreDriver implements ClusterDriver, BuildDriver {
   /** The only family of a benchmark table, which also marks the table as safe to replace. */
   static final String FAMILY = "regionstore_bench";
 
@@ -58,6 +60,24 @@ public final class RegionStoreDriver implements ClusterDriver, ScenarioDriver, A
     this.gateway = gateway;
     client = RegionStoreClient.connect(clientOptions);
     admin = client.getAdmin();
+  }
+
+  /** The entry point across class loaders, so its parameters have only types of the JDK. */
+  public static BuildDriver connectToSeeds(String seeds, @Nullable Path credentialDirectory) {
+    return new RegionStoreDriver(
+        ClientOptions.forSeeds(seeds)
+            .withCredential(
+                credentialDirectory == null ? null : Credential.load(credentialDirectory)));
+  }
+
+  @Override
+  public String getActiveMasterName() {
+    return admin.getClusterStatus().masterName();
+  }
+
+  @Override
+  public boolean isFullyReplicated() {
+    return admin.checkCluster().underReplicatedFiles() == 0;
   }
 
   @Override

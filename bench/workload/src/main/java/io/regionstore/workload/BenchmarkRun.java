@@ -6,7 +6,6 @@ import io.regionstore.runtime.StoreException;
 import io.regionstore.workload.LoadGenerator.OutcomeListener;
 import io.regionstore.workload.LoadGenerator.Pacing;
 import io.regionstore.workload.ReadCheck.Query;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,6 +18,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class BenchmarkRun implements AutoCloseable {
   private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final Duration MAX_PHASE_DURATION = Duration.ofDays(1);
   private static final int BULK_REQUEST_BYTES = 512 << 10;
   private static final int BULK_THREADS_PER_CLIENT = 4;
   private static final int SERIES_PER_TASK = 128;
@@ -59,7 +58,6 @@ final class BenchmarkRun implements AutoCloseable {
   private final SplittableRandom random;
   private final Report report = new Report();
   private final List<TableConnection> connections = new ArrayList<>();
-  private final List<LoadGenerator> startedGenerators = new ArrayList<>();
   private final ExecutorService threads = Executors.newCachedThreadPool(BenchmarkRun::createDaemon);
   private final ExecutorService verifier;
 
@@ -91,7 +89,7 @@ final class BenchmarkRun implements AutoCloseable {
 
   /** Creates the table with a region boundary before each of {@code splitSeries}, ascending. */
   void createTable(IntStream splitSeries, int seriesPrefixLength) {
-    if (Double.isNaN(getCpuNanos(serverPids))) {
+    if (!serverPids.isEmpty() && Double.isNaN(CpuTime.readProcessNanos(serverPids))) {
       throw new StoreException(
           ErrorCode.INVALID_ARGUMENT,
           "--server-pids names a process that is not running: " + serverPids);
@@ -151,7 +149,7 @@ final class BenchmarkRun implements AutoCloseable {
                   batch[(int) (taskRowCount++ % batch.length)] =
                       table.getLedger().allocatePending(popularity.getSeries(rank));
                   if (taskRowCount % batch.length == 0) {
-                    table.writeRows(connection, batch).join();
+                    table.writeRows(connection, batch.clone()).join();
                   }
                 }
               }
@@ -207,9 +205,10 @@ final class BenchmarkRun implements AutoCloseable {
       throws InterruptedException {
     LoadGenerator generator = createGenerator(schedule, pacing);
     List<Future<?>> tasks = startSenders(generator, sourceFactory);
-    Future<Double> serverCpuNanos = threads.submit(() -> measureCpuNanos(schedule, serverPids));
-    Future<Double> clientCpuNanos =
-        threads.submit(() -> measureCpuNanos(schedule, List.of(ProcessHandle.current().pid())));
+    Future<Double> serverCpuNanos =
+        measureIncrease(schedule, () -> CpuTime.readProcessNanos(serverPids));
+    Future<Double> clientCpuNanos = measureIncrease(schedule, CpuTime::readOwnNanos);
+    Future<Double> stolenCpuNanos = measureIncrease(schedule, CpuTime::readStolenNanos);
     listener.onLoadStarted();
     awaitTasks(
         "load",
@@ -218,8 +217,8 @@ final class BenchmarkRun implements AutoCloseable {
           long nowNanos = System.nanoTime();
           return "%s %3ds %s%s"
               .formatted(
-                  nowNanos - schedule.measurementStartNanos() < 0 ? "warm-up" : "measure",
-                  TimeUnit.NANOSECONDS.toSeconds(nowNanos - schedule.startNanos()),
+                  nowNanos - schedule.getMeasurementStartNanos() < 0 ? "warm-up" : "measure",
+                  TimeUnit.NANOSECONDS.toSeconds(nowNanos - schedule.getStartNanos()),
                   generator.formatProgress(),
                   statusSupplier.get());
         });
@@ -229,12 +228,13 @@ final class BenchmarkRun implements AutoCloseable {
     double rowCount = (double) generator.getMeasuredRowCount();
     report.addDecimal("server_cpu_us_per_row", getResult("load", serverCpuNanos) / 1000 / rowCount);
     report.addDecimal("client_cpu_us_per_row", getResult("load", clientCpuNanos) / 1000 / rowCount);
+    report.addDecimal("stolen_cpu_seconds", getResult("load", stolenCpuNanos) / 1e9);
   }
 
   /** Runs the fleet's load for as long as {@code action}, and reports it as {@code phaseName}. */
   void runFleetLoadDuring(String phaseName, int rowsPerSecond, Runnable action)
       throws InterruptedException {
-    Schedule schedule = Schedule.startNow(Duration.ZERO, MAX_PHASE_DURATION);
+    Schedule schedule = Schedule.startUnbounded();
     LoadGenerator generator =
         createGenerator(schedule, FleetPlan.createOpenLoopPacing(rowsPerSecond, FLEET_BATCH_SIZE));
     List<Future<?>> tasks =
@@ -250,10 +250,10 @@ final class BenchmarkRun implements AutoCloseable {
         threads.submit(
             () -> {
               action.run();
-              generator.stop();
+              schedule.setEndNanos(System.nanoTime());
             }));
     awaitTasks(phaseName, tasks, () -> "%-10s %s".formatted(phaseName, generator.formatProgress()));
-    report.addDecimal(phaseName + "_seconds", (System.nanoTime() - schedule.startNanos()) / 1e9);
+    report.addDecimal(phaseName + "_seconds", (System.nanoTime() - schedule.getStartNanos()) / 1e9);
     generator.addPhaseFigures(report, phaseName);
   }
 
@@ -261,13 +261,7 @@ final class BenchmarkRun implements AutoCloseable {
   StartedLoad startLoad(Schedule schedule, Load load, OutcomeListener outcomeListener) {
     LoadGenerator generator = createGenerator(schedule, load.pacing());
     generator.setOutcomeListener(outcomeListener);
-    startedGenerators.add(generator);
     return new StartedLoad(generator, startSenders(generator, load.sourceFactory()));
-  }
-
-  /** Returns the number of operations of {@link #startLoad} that were due and never sent. */
-  long getUnsentCount() {
-    return startedGenerators.stream().mapToLong(LoadGenerator::getUnsentCount).sum();
   }
 
   /** Runs {@code load}, and returns its rate during the measurement. Throws if that is 0. */
@@ -313,23 +307,15 @@ final class BenchmarkRun implements AutoCloseable {
     return tasks;
   }
 
-  /** Returns the CPU time of the processes during the measurement, or NaN if it is unknown. */
-  private static double measureCpuNanos(Schedule schedule, List<Long> pids) {
-    Schedule.sleepUntil(schedule.measurementStartNanos());
-    double startNanos = getCpuNanos(pids);
-    Schedule.sleepUntil(schedule.endNanos());
-    return pids.isEmpty() ? Double.NaN : getCpuNanos(pids) - startNanos;
-  }
-
-  private static double getCpuNanos(List<Long> pids) {
-    return pids.stream()
-        .mapToDouble(
-            pid ->
-                ProcessHandle.of(pid)
-                    .flatMap(process -> process.info().totalCpuDuration())
-                    .map(time -> (double) time.toNanos())
-                    .orElse(Double.NaN))
-        .sum();
+  /** Returns the increase of {@code counter} during the measurement. */
+  private Future<Double> measureIncrease(Schedule schedule, DoubleSupplier counter) {
+    return threads.submit(
+        () -> {
+          Schedule.sleepUntil(schedule.getMeasurementStartNanos());
+          double startValue = counter.getAsDouble();
+          Schedule.sleepUntil(schedule.getEndNanos());
+          return counter.getAsDouble() - startValue;
+        });
   }
 
   /** Checks every row of the table, in both directions by turns, and completes the report. */

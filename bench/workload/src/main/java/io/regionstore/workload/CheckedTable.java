@@ -2,7 +2,6 @@ package io.regionstore.workload;
 
 import io.regionstore.workload.ReadCheck.Query;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -11,9 +10,6 @@ import java.util.function.Supplier;
 
 /** Records writes in the ledger and checks reads against it. Thread-safe. */
 final class CheckedTable {
-  /** Bounds the ledger, in which each row of unknown outcome stays for the rest of the run. */
-  private static final long MAX_UNKNOWN_ROW_COUNT = 50_000_000;
-
   private final Ledger ledger;
   private final RowFormat format;
   private final Violations violations;
@@ -45,12 +41,12 @@ final class CheckedTable {
     return unknownRowCount.sum();
   }
 
-  /** Writes the rows at {@code positions}, which are pending or already acknowledged. */
+  /**
+   * Writes the rows at {@code positions}, which are pending or already acknowledged. The caller
+   * must not modify the array afterwards.
+   */
   CompletableFuture<Reply> writeRows(TableConnection connection, long... positions) {
-    if (getUnknownRowCount() > MAX_UNKNOWN_ROW_COUNT) {
-      throw new IllegalStateException(
-          "the writes of more than %d rows have failed".formatted(MAX_UNKNOWN_ROW_COUNT));
-    }
+    ledger.applyOutcomes();
     List<Row> rows = new ArrayList<>(positions.length);
     for (long position : positions) {
       rows.add(format.createRow(position));
@@ -59,15 +55,12 @@ final class CheckedTable {
         .putRows(rows)
         .handle(
             (result, error) -> {
+              ledger.submitOutcome(positions, /* isAcknowledged= */ error == null);
               if (error != null) {
                 unknownRowCount.add(positions.length);
-                Arrays.stream(positions).forEach(ledger::recordFailure);
                 throw error instanceof CompletionException wrapped
                     ? wrapped
                     : new CompletionException(error);
-              }
-              for (long position : positions) {
-                ledger.acknowledge(position);
               }
               return new Reply(positions.length, null);
             });

@@ -79,7 +79,7 @@ public final class FleetBenchmark implements Benchmark {
     Map<String, Future<StorageSample>> samples = new LinkedHashMap<>();
     for (String name : List.of("start", "middle", "end")) {
       long timeNanos =
-          schedule.measurementStartNanos() + samples.size() * options.duration.toNanos() / 2;
+          schedule.getMeasurementStartNanos() + samples.size() * options.duration.toNanos() / 2;
       samples.put(name, threads.submit(() -> sampleStorage(timeNanos)));
     }
     run.runLoad(

@@ -3,6 +3,9 @@ package io.regionstore.workload;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,9 +16,13 @@ import org.jspecify.annotations.Nullable;
  * (of unknown outcome). Every other allocated position is acknowledged, so memory does not grow
  * with the row count. State is in primitive arrays, which keeps the collector's pauses out of the
  * measured latencies.
+ *
+ * <p>A client's I/O thread only queues the outcome of a write, and the threads that send operations
+ * apply it. A snapshot still reflects every outcome that was submitted before it was requested.
  */
 final class Ledger {
-  private static final int STRIPE_COUNT = 4096;
+  private static final int STRIPE_COUNT = 16_384;
+  private static final int NO_SERIES = -1;
   private static final int[] NO_SEQUENCES = {};
   private static final BitSet NO_FAILURES = new BitSet(0);
 
@@ -106,7 +113,20 @@ final class Ledger {
     }
   }
 
+  /** The outcome of one write. The thread that sets {@code isClaimed} applies and removes it. */
+  private static final class Outcome {
+    final long[] positions;
+    final boolean isAcknowledged;
+    final AtomicBoolean isClaimed = new AtomicBoolean();
+
+    Outcome(long[] positions, boolean isAcknowledged) {
+      this.positions = positions;
+      this.isAcknowledged = isAcknowledged;
+    }
+  }
+
   private final int seriesCount;
+  private final Queue<Outcome> unappliedOutcomes = new ConcurrentLinkedQueue<>();
   private final Stripe[] stripes = new Stripe[STRIPE_COUNT];
 
   Ledger(int seriesCount) {
@@ -148,6 +168,39 @@ final class Ledger {
     }
   }
 
+  /** Queues the outcome of a write, in constant time and without a lock. */
+  void submitOutcome(long[] positions, boolean isAcknowledged) {
+    unappliedOutcomes.add(new Outcome(positions, isAcknowledged));
+  }
+
+  /** Applies the queued outcomes. A call before each write bounds the queue. */
+  void applyOutcomes() {
+    applyOutcomes(NO_SERIES);
+  }
+
+  /** Also applies the acknowledgements of {@code series} that another thread is still applying. */
+  private void applyOutcomes(int series) {
+    for (var iterator = unappliedOutcomes.iterator(); iterator.hasNext(); ) {
+      Outcome outcome = iterator.next();
+      if (outcome.isClaimed.compareAndSet(false, true)) {
+        for (long position : outcome.positions) {
+          if (outcome.isAcknowledged) {
+            acknowledge(position);
+          } else {
+            recordFailure(position);
+          }
+        }
+        iterator.remove();
+      } else if (outcome.isAcknowledged) {
+        for (long position : outcome.positions) {
+          if (Positions.getSeries(position) == series) {
+            acknowledge(position);
+          }
+        }
+      }
+    }
+  }
+
   /** Records an acknowledgement. Idempotent. */
   void acknowledge(long position) {
     Stripe stripe = stripes[Positions.getSeries(position) % STRIPE_COUNT];
@@ -163,7 +216,7 @@ final class Ledger {
   }
 
   /** Records that a write failed. Its row may be present or absent, unless it is acknowledged. */
-  void recordFailure(long position) {
+  private void recordFailure(long position) {
     Stripe stripe = stripes[Positions.getSeries(position) % STRIPE_COUNT];
     synchronized (stripe) {
       if (stripe.pendingPositions.remove(position)) {
@@ -177,6 +230,7 @@ final class Ledger {
   }
 
   Snapshot takeSnapshot(int series) {
+    applyOutcomes(series);
     Stripe stripe = stripes[series % STRIPE_COUNT];
     synchronized (stripe) {
       BitSet failedSequences = stripe.failedSequences[series / STRIPE_COUNT];

@@ -33,8 +33,10 @@ final class LoadGenerator {
    * @param maxSendDelay how long after its due time an unsent operation counts as failed
    */
   record Pacing(double operationsPerSecond, int maxInFlightCount, Duration maxSendDelay) {
+    static final Duration UNLIMITED_DELAY = Duration.ofNanos(Long.MAX_VALUE);
+
     Pacing(double operationsPerSecond, int maxInFlightCount) {
-      this(operationsPerSecond, maxInFlightCount, Duration.ofNanos(Long.MAX_VALUE));
+      this(operationsPerSecond, maxInFlightCount, UNLIMITED_DELAY);
     }
   }
 
@@ -43,6 +45,9 @@ final class LoadGenerator {
     OutcomeListener NONE = (kind, dueNanos, endNanos, reply) -> {};
 
     void recordOutcome(Kind kind, long dueNanos, long endNanos, @Nullable Reply reply);
+
+    /** Precedes the failed outcome of an operation that the generator could not send in time. */
+    default void recordUnsent(long dueNanos) {}
   }
 
   /** The totals of one kind of operation. */
@@ -70,10 +75,7 @@ final class LoadGenerator {
   private final Totals reads = new Totals();
   private final LongAdder failureCount = new LongAdder();
   private final AtomicReference<@Nullable Throwable> lastError = new AtomicReference<>();
-  private final LongAdder unsentCount = new LongAdder();
   private volatile OutcomeListener outcomeListener = OutcomeListener.NONE;
-  private volatile long stopNanos;
-  private volatile boolean isStopped;
   private long lastProgressNanos = System.nanoTime();
 
   LoadGenerator(
@@ -89,21 +91,12 @@ final class LoadGenerator {
     this.outcomeListener = outcomeListener;
   }
 
-  long getUnsentCount() {
-    return unsentCount.sum();
-  }
-
   int getThreadCount() {
     return threadCount;
   }
 
-  /** Ends the load before its schedule does. Operations that are already due are still sent. */
-  void stop() {
-    stopNanos = System.nanoTime();
-    isStopped = true;
-  }
-
   /** Sends one thread's share of the load, and returns when all of its responses are verified. */
+  @SuppressWarnings("FutureReturnValueIgnored") // finishOperation receives every failure.
   void sendOperations(int threadIndex, OperationSource source, TableConnection connection)
       throws InterruptedException, TimeoutException {
     int permitCount = (pacing.maxInFlightCount() + threadIndex) / threadCount;
@@ -111,24 +104,25 @@ final class LoadGenerator {
     boolean isOpenLoop = pacing.operationsPerSecond() > 0;
     for (long index = threadIndex; ; index += threadCount) {
       long dueNanos = getDueNanos(index);
-      if (schedule.hasEnded(dueNanos) || (isStopped && dueNanos - stopNanos >= 0)) {
+      if (schedule.hasEnded(dueNanos)) {
         break;
       }
       Schedule.sleepUntil(dueNanos);
       Kind kind = source.selectNextOperation();
       long maxDelayNanos =
           Math.min(
-              pacing.maxSendDelay().toNanos(), schedule.endNanos() + SEND_GRACE_NANOS - dueNanos);
+              pacing.maxSendDelay().toNanos(),
+              schedule.getEndNanos() + SEND_GRACE_NANOS - dueNanos);
       long timeoutNanos = dueNanos + maxDelayNanos - System.nanoTime();
       if (timeoutNanos > 0 && permits.tryAcquire(timeoutNanos, TimeUnit.NANOSECONDS)) {
         long sendNanos = isOpenLoop ? dueNanos : System.nanoTime();
-        var unused =
-            source
-                .startOperation(connection)
-                .whenComplete(
-                    (reply, error) -> finishOperation(kind, sendNanos, reply, error, permits));
+
+        source
+            .startOperation(connection)
+            .whenComplete(
+                (reply, error) -> finishOperation(kind, sendNanos, reply, error, permits));
       } else if (isOpenLoop) {
-        unsentCount.increment();
+        outcomeListener.recordUnsent(dueNanos);
         recordFailure(kind, dueNanos);
       }
     }
@@ -142,9 +136,12 @@ final class LoadGenerator {
   /** A closed loop starts with its full concurrency, and then sends as soon as it has a permit. */
   private long getDueNanos(long operationIndex) {
     if (pacing.operationsPerSecond() > 0) {
-      return schedule.startNanos() + (long) (operationIndex * 1e9 / pacing.operationsPerSecond());
+      return schedule.getStartNanos()
+          + (long) (operationIndex * 1e9 / pacing.operationsPerSecond());
     }
-    return operationIndex < pacing.maxInFlightCount() ? schedule.startNanos() : System.nanoTime();
+    return operationIndex < pacing.maxInFlightCount()
+        ? schedule.getStartNanos()
+        : System.nanoTime();
   }
 
   private void finishOperation(

@@ -43,22 +43,40 @@ public final class Report {
   }
 
   /** {@code rows} is not empty, and all of them have the same columns in the same order. */
-  void addTable(String name, List<Map<String, Object>> rows) {
+  void addTable(String name, List<Map<String, @Nullable Object>> rows) {
     fields.put(name, rows);
-    var lines = new StringJoiner("\n").add(formatCells(rows.get(0).keySet()));
-    rows.forEach(row -> lines.add(formatCells(row.values())));
+    var rowFormat = new StringBuilder();
+    for (String column : rows.get(0).keySet()) {
+      int width =
+          rows.stream()
+              .mapToInt(row -> formatCell(row.get(column)).length())
+              .reduce(column.length(), Math::max);
+      rowFormat.append("  %-").append(width).append('s');
+    }
+    var lines = new StringJoiner("\n").add(formatRow(rowFormat.toString(), rows.get(0).keySet()));
+    rows.forEach(row -> lines.add(formatRow(rowFormat.toString(), row.values())));
     formattedTables.put(name, lines.toString());
   }
 
-  private static String formatCells(Collection<?> cells) {
-    return cells.stream()
-        .map(cell -> "  %-12s".formatted(cell))
-        .collect(Collectors.joining())
-        .stripTrailing();
+  private static String formatRow(String rowFormat, Collection<? extends @Nullable Object> cells) {
+    return rowFormat.formatted(cells.stream().map(Report::formatCell).toArray()).stripTrailing();
+  }
+
+  private static String formatCell(@Nullable Object cell) {
+    return cell == null ? "-" : cell.toString();
+  }
+
+  /** Rounds {@code value} to three decimals. Returns null if it is not finite. */
+  static @Nullable Double roundDecimal(double value) {
+    return Double.isFinite(value) ? Math.round(value * 1000) / 1000.0 : null;
   }
 
   void addText(String name, String text) {
     fields.put(name, text);
+  }
+
+  void addBoolean(String name, boolean value) {
+    fields.put(name, value);
   }
 
   void addCount(String name, long count) {
@@ -72,7 +90,7 @@ public final class Report {
 
   /** Rounds {@code value} to three decimals. A value that is not finite was not measured. */
   void addDecimal(String name, double value) {
-    fields.put(name, Double.isFinite(value) ? Math.round(value * 1000) / 1000.0 : null);
+    fields.put(name, roundDecimal(value));
   }
 
   void addViolations(Violations violations) {

@@ -9,12 +9,15 @@ public enum Scenario {
   LARGE_PUTS(0.25, "16 MiB puts start", "the 16 MiB puts end"),
   REGEX_SCANS(0.25, "regex scans start", "the regex scans end"),
   FIRST_READS(0.25, "reads start", "reads continue"),
-  SERVER_RESTART(0.7, "kill a region server", "start the region server"),
-  SLOW_SERVER(0.5, "slow down a region server", "restore the region server's speed"),
-  HALF_CPU(0.5, "halve a machine's CPU time", "restore the machine's CPU time"),
-  MACHINE_LOSS(0.5, "power off or disconnect a machine", "restore the machine"),
-  MACHINE_PAUSE(0.5, "pause a machine", "resume the machine"),
-  CLUSTER_RESTART(0.9, "restart all machines", "leave the machines running");
+  SERVER_RESTART(0.6, "kill a region server", "start the region server"),
+  SLOW_SERVER(0.6, "slow down a region server", "restore the region server's speed"),
+  HALF_CPU(0.6, "halve a machine's CPU time", "restore the machine's CPU time"),
+  CPU_CONTENTION(0.6, "take a quarter of all CPU time", "restore the CPU time"),
+  MACHINE_LOSS(0.6, "kill a machine's processes", "start the machine's processes"),
+  MACHINE_PAUSE(0.6, "pause a machine", "resume the machine"),
+  POWER_LOSS(0.6, "power off a machine", "power on the machine"),
+  PARTITION(0.6, "disconnect a machine", "reconnect the machine"),
+  CLUSTER_RESTART(0.6, "restart all machines", "leave the machines running");
 
   final double defaultLoadFactor;
   final String startDescription;

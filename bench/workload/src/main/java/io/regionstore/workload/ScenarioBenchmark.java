@@ -7,32 +7,32 @@ import io.regionstore.workload.OperationSource.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Measures the cluster's capacity, and then holds the fleet's load at a share of it through three
- * phases: a baseline, the scenario's event, and the recovery.
+ * Holds the fleet's load at a multiple of the cluster's capacity, which is given or measured warm,
+ * through the {@link ScenarioPhases} of one event.
  */
 public final class ScenarioBenchmark implements Benchmark {
   private static final Duration OVERLOAD_TIMEOUT = Duration.ofSeconds(1);
   private static final double LOAD_FACTOR_AROUND_OVERLOAD = 0.5;
 
   /** Keeps a generator that is too slow from extending the overload into the recovery. */
-  private static final Duration MAX_SURGE_SEND_DELAY = Duration.ofMillis(100);
+  private static final Duration MAX_SEND_DELAY = Duration.ofMillis(100);
 
-  /** Starts the tasks of the event, which wait for {@code eventSchedule}. */
-  private interface EventStarter {
-    List<Future<?>> startEvent(Schedule eventSchedule, LoadTimeline timeline);
-  }
+  /**
+   * The operations of this long may be in flight, and later ones wait in the generator. It exceeds
+   * {@link #OVERLOAD_TIMEOUT}, so the generator does not protect the store from an overload.
+   */
+  private static final int MAX_IN_FLIGHT_SECONDS = 2;
 
   private final Scenario scenario;
   private final ScenarioDriver driver;
   private final ScenarioFault fault;
+  private final ClusterProbe probe;
   private final ScenarioOptions options;
   private final ProgressListener listener;
   private final FleetOptions fleetOptions = new FleetOptions();
@@ -44,11 +44,13 @@ public final class ScenarioBenchmark implements Benchmark {
       Scenario scenario,
       ScenarioDriver driver,
       ScenarioFault fault,
+      ClusterProbe probe,
       ScenarioOptions options,
       ProgressListener listener) {
     this.scenario = scenario;
     this.driver = driver;
     this.fault = fault;
+    this.probe = probe;
     this.options = options;
     this.listener = listener;
     table = new CheckedTable(options.vehicleCount, new TelemetryFormat(options.seed));
@@ -68,40 +70,72 @@ public final class ScenarioBenchmark implements Benchmark {
       report.addText("scenario", scenario.toString());
       report.addCount("seed", options.seed);
       report.addDecimal("load_factor", loadFactor);
+      report.addCount("client_count", options.clientCount);
       run.createTable(plan.listFirstVehicles(), TelemetryFormat.PREFIX_LENGTH);
       run.preloadRows(new Popularity(options.vehicleCount, 0), plan::getPreloadedRowCount);
-      double capacity =
-          run.measureRowsPerSecond(
-              "capacity",
-              Schedule.startNow(options.warmup, options.capacityDuration),
-              createLoad(
-                  new Pacing(0, options.closedLoopConcurrency),
-                  fleetOptions.rowsPerSecond,
-                  baselineKinds));
+      double capacity = warmUpCluster(run);
       report.addOptionalCount("capacity_rows_per_second", capacity);
       switch (scenario) {
         case OVERLOAD -> runOverload(run, capacity);
         case BACKFILL, LARGE_PUTS, REGEX_SCANS -> runHeavyWork(run, capacity);
         case FIRST_READS -> runFirstReads(run, capacity);
-        case SERVER_RESTART, SLOW_SERVER, HALF_CPU, MACHINE_LOSS, MACHINE_PAUSE, CLUSTER_RESTART ->
-            runFault(run, capacity);
+        default ->
+            runPhases(run, capacity, loadFactor, new FaultEvent(fault, probe, run.getThreads()));
       }
-      return run.auditTable();
+      run.auditTable();
+      ScenarioTargets.addTargets(report, scenario, options.includesLeaders);
+      return report;
     }
+  }
+
+  /** Runs the warm-up. Returns the capacity, which is measured next unless it is given. */
+  private double warmUpCluster(BenchmarkRun run) throws InterruptedException {
+    Integer givenCapacity = options.capacityRowsPerSecond;
+    if (givenCapacity == null) {
+      return runLoadWithSplits(
+          run,
+          "capacity",
+          Schedule.startNow(options.warmup, options.capacityDuration),
+          new Pacing(0, options.closedLoopConcurrency));
+    }
+    if (!options.warmup.isZero()) {
+      // Late operations are dropped, so that cold servers leave no backlog for the baseline.
+      double operationsPerSecond =
+          getOperationsPerSecond(Math.min(1, loadFactor) * givenCapacity, baselineKinds);
+      runLoadWithSplits(
+          run,
+          "warm-up",
+          Schedule.startNow(Duration.ZERO, options.warmup),
+          new Pacing(operationsPerSecond, options.closedLoopConcurrency, MAX_SEND_DELAY));
+    }
+    return givenCapacity;
+  }
+
+  /** Returns the rows per second. Regions split meanwhile, as they do in the later phases. */
+  private double runLoadWithSplits(
+      BenchmarkRun run, String phaseName, Schedule schedule, Pacing pacing)
+      throws InterruptedException {
+    try (TableConnection probeConnection = driver.openConnection(options.tableName)) {
+      SplitMonitor monitor = createSplitMonitor(run, probeConnection);
+      Future<?> monitoring = run.getThreads().submit(() -> monitor.monitorSplits(schedule));
+      double rowsPerSecond =
+          run.measureRowsPerSecond(
+              phaseName, schedule, createLoad(pacing, fleetOptions.rowsPerSecond, baselineKinds));
+      run.getResult("split monitoring", monitoring);
+      return rowsPerSecond;
+    }
+  }
+
+  private SplitMonitor createSplitMonitor(BenchmarkRun run, TableConnection probeConnection) {
+    return new SplitMonitor(
+        driver, fleetOptions, table, probeConnection, run.getThreads(), Long.MAX_VALUE);
   }
 
   private void runOverload(BenchmarkRun run, double capacity) throws InterruptedException {
     run.replaceConnections(() -> driver.openConnection(options.tableName, OVERLOAD_TIMEOUT));
     double baselineFactor = LOAD_FACTOR_AROUND_OVERLOAD * Math.min(1, loadFactor);
     double surgeRowsPerSecond = (loadFactor - baselineFactor) * capacity;
-    double operationsPerSecond = getOperationsPerSecond(surgeRowsPerSecond, baselineKinds);
-    // The timeout must bound the operations in flight, or the generator would protect the store.
-    int maxInFlightCount = (int) Math.ceil(2 * operationsPerSecond * OVERLOAD_TIMEOUT.toSeconds());
-    Load surge =
-        createLoad(
-            new Pacing(operationsPerSecond, maxInFlightCount, MAX_SURGE_SEND_DELAY),
-            surgeRowsPerSecond,
-            baselineKinds);
+    Load surge = createOpenLoop(surgeRowsPerSecond, baselineKinds, MAX_SEND_DELAY);
     runPhases(
         run,
         capacity,
@@ -116,7 +150,7 @@ public final class ScenarioBenchmark implements Benchmark {
       double rateAlone =
           heavy.run.measureRowsPerSecond(
               "heavy work",
-              Schedule.startNow(options.warmup.dividedBy(3), options.capacityDuration),
+              Schedule.startNow(options.warmup.dividedBy(6), options.capacityDuration),
               heavy.load);
       var rowCount = new LongAdder();
       runPhases(
@@ -125,7 +159,7 @@ public final class ScenarioBenchmark implements Benchmark {
           loadFactor,
           (event, timeline) ->
               heavy.run.startLoad(event, heavy.load, createRowCounter(event, rowCount)).senders());
-      double rate = rowCount.doubleValue() / options.eventSeconds;
+      double rate = rowCount.doubleValue() / options.getEventSeconds(scenario);
       run.getReport().addDecimal("heavy_alone_rows_per_second", rateAlone);
       run.getReport().addDecimal("heavy_rows_per_second", rate);
       run.getReport().addDecimal("heavy_rate_share", rate / rateAlone);
@@ -142,84 +176,53 @@ public final class ScenarioBenchmark implements Benchmark {
   }
 
   private void runFirstReads(BenchmarkRun run, double capacity) throws InterruptedException {
-    Load reads = createOpenLoop(loadFactor * capacity, Set.of(Kind.READ));
-    Duration duration = Duration.ofSeconds((long) options.eventSeconds + options.recoverySeconds);
+    Load reads = createOpenLoop(loadFactor * capacity, Set.of(Kind.READ), Pacing.UNLIMITED_DELAY);
+    Duration duration =
+        Duration.ofSeconds(
+            (long) options.getEventSeconds(scenario) + options.getRecoverySeconds(scenario));
     runPhases(
         run,
         capacity,
         loadFactor,
         (event, timeline) ->
-            run.startLoad(Schedule.startAt(event.startNanos(), duration), reads, timeline)
+            run.startLoad(Schedule.startAt(event.getStartNanos(), duration), reads, timeline)
                 .senders());
   }
 
-  private void runFault(BenchmarkRun run, double capacity) throws InterruptedException {
-    runPhases(run, capacity, loadFactor, (event, timeline) -> List.of(startFault(run, event)));
-  }
-
-  private Future<?> startFault(BenchmarkRun run, Schedule event) {
-    return run.getThreads()
-        .submit(
-            () -> {
-              Schedule.sleepUntil(event.startNanos());
-              fault.injectFault(Duration.ofSeconds(options.eventSeconds));
-              return null;
-            });
-  }
-
   private void runPhases(
-      BenchmarkRun run, double capacity, double baselineFactor, EventStarter eventStarter)
+      BenchmarkRun run, double capacity, double baselineFactor, ScenarioEvent event)
       throws InterruptedException {
-    int eventStart =
-        Objects.requireNonNullElse(
-            options.baselineSeconds, scenario == Scenario.FIRST_READS ? 120 : 7);
-    int eventEnd = eventStart + options.eventSeconds;
-    int secondCount = eventEnd + options.recoverySeconds;
+    Report report = run.getReport();
+    report.addOptionalCount("offered_rows_per_second", loadFactor * capacity);
+    Load load = createOpenLoop(baselineFactor * capacity, baselineKinds, Pacing.UNLIMITED_DELAY);
     try (TableConnection probeConnection = driver.openConnection(options.tableName)) {
-      var monitor =
-          new SplitMonitor(
-              driver, fleetOptions, table, probeConnection, run.getThreads(), Long.MAX_VALUE);
-      Schedule schedule = Schedule.startNow(Duration.ZERO, Duration.ofSeconds(secondCount));
-      Schedule event =
-          Schedule.startAt(
-              schedule.startNanos() + TimeUnit.SECONDS.toNanos(eventStart),
-              Duration.ofSeconds(options.eventSeconds));
-      var timeline = new LoadTimeline(schedule.startNanos(), secondCount);
-      var fleet =
-          run.startLoad(
-              schedule, createOpenLoop(baselineFactor * capacity, baselineKinds), timeline);
+      SplitMonitor monitor = createSplitMonitor(run, probeConnection);
+      Schedule schedule = Schedule.startUnbounded();
+      var timeline = new LoadTimeline(schedule.getStartNanos());
+      var phases =
+          new ScenarioPhases(
+              scenario, options, schedule, timeline, new ResourceTimeline(probe), event);
+      var fleet = run.startLoad(schedule, load, timeline);
       List<Future<?>> tasks = new ArrayList<>(fleet.senders());
-      tasks.addAll(eventStarter.startEvent(event, timeline));
       tasks.add(run.getThreads().submit(() -> monitor.monitorSplits(schedule)));
-      run.awaitTasks("scenario", tasks, () -> fleet.formatProgress(getPhaseName(event)));
-
-      Report report = run.getReport();
-      report.addTable(
-          "timeline",
-          timeline.listSeconds(
-              Map.of(eventStart, scenario.startDescription, eventEnd, scenario.endDescription)));
+      tasks.add(
+          run.getThreads()
+              .submit(
+                  () -> {
+                    phases.runPhases();
+                    return null;
+                  }));
+      run.awaitTasks("scenario", tasks, () -> fleet.formatProgress(phases.getPhaseName()));
+      phases.addFigures(report, capacity);
       monitor.addFigures(report);
-      timeline.addPhaseFigures(report, "baseline", 0, eventStart, capacity);
-      timeline.addPhaseFigures(report, "event", eventStart, eventEnd, capacity);
-      timeline.addPhaseFigures(report, "recovery", eventEnd, secondCount, capacity);
-      report.addCount("unsent_count", run.getUnsentCount());
     }
   }
 
-  private static String getPhaseName(Schedule event) {
-    long nowNanos = System.nanoTime();
-    if (event.hasEnded(nowNanos)) {
-      return "recovery";
-    }
-    return event.isMeasured(nowNanos) ? "event" : "baseline";
-  }
-
-  private Load createOpenLoop(double rowsPerSecond, Set<Kind> kinds) {
-    int maxInFlightCount = new FleetPlan(fleetOptions).getPacing().maxInFlightCount();
+  private Load createOpenLoop(double rowsPerSecond, Set<Kind> kinds, Duration maxSendDelay) {
+    double operationsPerSecond = getOperationsPerSecond(rowsPerSecond, kinds);
+    int maxInFlightCount = (int) Math.ceil(MAX_IN_FLIGHT_SECONDS * operationsPerSecond);
     return createLoad(
-        new Pacing(getOperationsPerSecond(rowsPerSecond, kinds), maxInFlightCount),
-        rowsPerSecond,
-        kinds);
+        new Pacing(operationsPerSecond, maxInFlightCount, maxSendDelay), rowsPerSecond, kinds);
   }
 
   private double getOperationsPerSecond(double rowsPerSecond, Set<Kind> kinds) {

@@ -2,6 +2,7 @@ package io.regionstore.workload;
 
 import io.regionstore.options.ParsingConverter;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ITypeConverter;
@@ -15,8 +16,22 @@ public final class ScenarioOptions extends TableOptions {
       paramLabel = "FACTOR",
       converter = LoadFactorConverter.class,
       description =
-          "Offered load as a multiple of capacity. Default: 1.5 for overload, 0.9 for cluster-restart, 0.7 for server-restart, 0.5 for other faults, and otherwise 0.25.")
+          "Offered load as a multiple of capacity. Default: 1.5 for overload, 0.6 for a fault, and otherwise 0.25.")
   @Nullable Double loadFactor;
+
+  @Option(
+      names = "--capacity",
+      paramLabel = "N",
+      converter = RunOptions.CountConverter.class,
+      description =
+          "The rows per second that --load multiplies, such as the sustained rate. Default: the peak rate of a closed loop, measured after the warm-up.")
+  @Nullable Integer capacityRowsPerSecond;
+
+  @Option(
+      names = "--leaders",
+      description =
+          "The machine that fails has the active master and the leading coordinator, instead of a standby and a follower.")
+  boolean includesLeaders;
 
   @Option(
       names = "--vehicles",
@@ -36,36 +51,66 @@ public final class ScenarioOptions extends TableOptions {
       names = "--warmup",
       paramLabel = "TIME",
       converter = ParsingConverter.ToDuration.class,
-      description = "Closed-loop load before capacity is measured. Default: 15s.")
-  Duration warmup = Duration.ofSeconds(15);
+      description =
+          "Load before any measurement, while the servers compile their code. Default: 60s.")
+  Duration warmup = Duration.ofSeconds(60);
 
   @Option(
       names = "--capacity-duration",
       paramLabel = "TIME",
       converter = ParsingConverter.ToPositiveDuration.class,
-      description = "Length of the measurement of capacity, and of heavy work alone. Default: 8s.")
-  Duration capacityDuration = Duration.ofSeconds(8);
+      description = "Length of the measurement of capacity, and of heavy work alone. Default: 15s.")
+  Duration capacityDuration = Duration.ofSeconds(15);
 
   @Option(
       names = "--baseline",
       paramLabel = "TIME",
       converter = SecondsConverter.class,
-      description = "Load before the event. Default: 2m for first-reads, and otherwise 7s.")
+      description = "Load before the event. Default: 2m for first-reads, and otherwise 10s.")
   @Nullable Integer baselineSeconds;
 
   @Option(
       names = "--duration",
       paramLabel = "TIME",
       converter = SecondsConverter.class,
-      description = "Length of the event. Default: 20s.")
-  int eventSeconds = 20;
+      description =
+          "Length of the event. Default: 30m for cpu-contention, 10s for the loss of a server or machine, and otherwise 20s.")
+  @Nullable Integer eventSeconds;
 
   @Option(
       names = "--recovery",
       paramLabel = "TIME",
       converter = SecondsConverter.class,
-      description = "Load after the event. Default: 20s.")
-  int recoverySeconds = 20;
+      description =
+          "Load after the event. Default: 40s for server-restart and cluster-restart, and otherwise 20s.")
+  @Nullable Integer recoverySeconds;
+
+  public boolean includesLeaders() {
+    return includesLeaders;
+  }
+
+  int getBaselineSeconds(Scenario scenario) {
+    return Objects.requireNonNullElse(baselineSeconds, scenario == Scenario.FIRST_READS ? 120 : 10);
+  }
+
+  int getEventSeconds(Scenario scenario) {
+    return Objects.requireNonNullElse(
+        eventSeconds,
+        switch (scenario) {
+          case CPU_CONTENTION -> 1800;
+          case SERVER_RESTART, MACHINE_LOSS, MACHINE_PAUSE, POWER_LOSS, PARTITION -> 10;
+          default -> 20;
+        });
+  }
+
+  int getRecoverySeconds(Scenario scenario) {
+    return Objects.requireNonNullElse(
+        recoverySeconds,
+        switch (scenario) {
+          case SERVER_RESTART, CLUSTER_RESTART -> 40;
+          default -> 20;
+        });
+  }
 
   /** Returns the options that {@code arguments} select, such as {@code "--load", "3"}. */
   public static ScenarioOptions parseArguments(String... arguments) {

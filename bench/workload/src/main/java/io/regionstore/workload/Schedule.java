@@ -4,8 +4,28 @@ import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.locks.LockSupport;
 
-/** The phases of a load as {@link System#nanoTime} values: a warm-up, then the measurement. */
-record Schedule(long startNanos, long measurementStartNanos, long endNanos) {
+/**
+ * The phases of a load as {@link System#nanoTime} values: a warm-up, then the measurement.
+ * Thread-safe.
+ */
+final class Schedule {
+  private static final Duration MAX_DURATION = Duration.ofDays(1);
+
+  private final long startNanos;
+  private final long measurementStartNanos;
+  private volatile long endNanos;
+
+  private Schedule(long startNanos, long measurementStartNanos, long endNanos) {
+    this.startNanos = startNanos;
+    this.measurementStartNanos = measurementStartNanos;
+    this.endNanos = endNanos;
+  }
+
+  /** Returns a schedule whose end the caller sets later, with {@link #setEndNanos}. */
+  static Schedule startUnbounded() {
+    return startNow(Duration.ZERO, MAX_DURATION);
+  }
+
   static Schedule startNow(Duration warmup, Duration duration) {
     long nowNanos = System.nanoTime();
     return new Schedule(
@@ -14,6 +34,22 @@ record Schedule(long startNanos, long measurementStartNanos, long endNanos) {
 
   static Schedule startAt(long startNanos, Duration duration) {
     return new Schedule(startNanos, startNanos, startNanos + duration.toNanos());
+  }
+
+  long getStartNanos() {
+    return startNanos;
+  }
+
+  long getMeasurementStartNanos() {
+    return measurementStartNanos;
+  }
+
+  long getEndNanos() {
+    return endNanos;
+  }
+
+  void setEndNanos(long endNanos) {
+    this.endNanos = endNanos;
   }
 
   boolean isMeasured(long timeNanos) {

@@ -111,17 +111,17 @@ final class SplitMonitor {
       for (long nowNanos = System.nanoTime();
           !schedule.hasEnded(nowNanos - (countRequests() > 0 ? COMPLETION_TIMEOUT_NANOS : 0));
           nowNanos = System.nanoTime()) {
-        boolean isWarmup = nowNanos - schedule.measurementStartNanos() < 0;
+        boolean isWarmup = nowNanos - schedule.getMeasurementStartNanos() < 0;
         Counters counters = isWarmup ? warmupCounters : measuredCounters;
         if (pollRegions(counters) && !options.disablesSplits && !schedule.hasEnded(nowNanos)) {
           watchLargestRegions();
           long phaseStartNanos =
-              isWarmup ? schedule.startNanos() : schedule.measurementStartNanos();
+              isWarmup ? schedule.getStartNanos() : schedule.getMeasurementStartNanos();
           planRequests(counters, (nowNanos - phaseStartNanos) / 1e9);
         }
         sendRequests();
         runningProbes.removeIf(probe -> probe.isDone() && !probe.isCompletedExceptionally());
-        Schedule.sleepUntil(nowNanos + getPollIntervalNanos(schedule.endNanos() - nowNanos));
+        Schedule.sleepUntil(nowNanos + getPollIntervalNanos(schedule.getEndNanos() - nowNanos));
       }
     } finally {
       for (Watch watch : List.copyOf(watchesByRegionId.values())) {

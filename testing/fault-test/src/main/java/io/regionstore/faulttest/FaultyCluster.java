@@ -6,6 +6,7 @@ import io.regionstore.launcher.ClusterOptions;
 import io.regionstore.launcher.Directories;
 import io.regionstore.launcher.LocalCluster;
 import io.regionstore.launcher.Polling;
+import io.regionstore.launcher.ProcessQueries;
 import io.regionstore.launcher.ProcessStatus;
 import io.regionstore.launcher.Role;
 import io.regionstore.launcher.Signal;
@@ -15,8 +16,6 @@ import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.Socket;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -36,7 +35,6 @@ import java.util.stream.Stream;
 final class FaultyCluster implements AutoCloseable {
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(60);
-  private static final int SOCKET_TIMEOUT_MILLIS = 1000;
 
   private final LocalCluster cluster;
   private final Thread shutdownHook = new Thread(this::stopProcesses, "stop-cluster");
@@ -156,13 +154,13 @@ final class FaultyCluster implements AutoCloseable {
       waitUntil(
           JOIN_TIMEOUT,
           coordinator.name() + " to serve",
-          () -> queryCoordinator(coordinator).contains("Mode: "));
+          () -> ProcessQueries.queryCoordinator(coordinator).contains("Mode: "));
     }
   }
 
   Optional<ProcessStatus> findLeadingCoordinator() {
     return listProcesses(Role.COORDINATOR).stream()
-        .filter(coordinator -> queryCoordinator(coordinator).contains("Mode: leader"))
+        .filter(ProcessQueries::isLeadingCoordinator)
         .findAny();
   }
 
@@ -209,17 +207,6 @@ final class FaultyCluster implements AutoCloseable {
       cluster.stop();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
-    }
-  }
-
-  /** Returns the output of ZooKeeper's {@code srvr} command, or nothing if it does not respond. */
-  private static String queryCoordinator(ProcessStatus coordinator) {
-    try (var socket = new Socket(coordinator.address().host(), coordinator.address().port())) {
-      socket.setSoTimeout(SOCKET_TIMEOUT_MILLIS);
-      socket.getOutputStream().write("srvr".getBytes(StandardCharsets.US_ASCII));
-      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.US_ASCII);
-    } catch (IOException notListening) {
-      return "";
     }
   }
 }

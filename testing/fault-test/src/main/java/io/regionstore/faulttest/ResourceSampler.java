@@ -3,13 +3,10 @@ package io.regionstore.faulttest;
 import static java.nio.file.StandardOpenOption.APPEND;
 
 import io.regionstore.faulttest.injection.JvmUsage;
+import io.regionstore.launcher.ProcessQueries;
 import io.regionstore.launcher.ProcessStatus;
 import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.URI;
-import java.net.URLConnection;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,7 +19,6 @@ import java.util.TreeMap;
 
 /** Samples the resources of some processes, and appends the values to a CSV file. One thread. */
 final class ResourceSampler {
-  private static final int HTTP_TIMEOUT_MILLIS = 60_000;
 
   /** The start of each resource's line in {@code /metrics}. Only some roles have each. */
   private static final Map<Resource, String> METRIC_PREFIXES =
@@ -89,7 +85,7 @@ final class ResourceSampler {
     if (!process.role().hostsRegions()) {
       values.put(Resource.DISK_BYTES, measureSizeBytes(process.dataDirectory().toFile()));
     }
-    for (String line : scrapeMetrics(process)) {
+    for (String line : ProcessQueries.scrapeMetrics(process)) {
       METRIC_PREFIXES.forEach(
           (resource, prefix) -> {
             if (line.startsWith(prefix)) {
@@ -106,20 +102,5 @@ final class ResourceSampler {
     return children == null
         ? path.length()
         : Arrays.stream(children).mapToLong(ResourceSampler::measureSizeBytes).sum();
-  }
-
-  /** Returns no lines if the process does not respond in time. */
-  private static List<String> scrapeMetrics(ProcessStatus process) throws IOException {
-    URLConnection connection =
-        URI.create("http://%s/metrics".formatted(process.role().getHttpAddress(process.address())))
-            .toURL()
-            .openConnection();
-    connection.setConnectTimeout(HTTP_TIMEOUT_MILLIS);
-    connection.setReadTimeout(HTTP_TIMEOUT_MILLIS);
-    try (InputStream input = connection.getInputStream()) {
-      return new String(input.readAllBytes(), StandardCharsets.UTF_8).lines().toList();
-    } catch (IOException noResponse) {
-      return List.of();
-    }
   }
 }

@@ -2,12 +2,16 @@ package io.regionstore.cli;
 
 import io.regionstore.launcher.ClusterOptions;
 import io.regionstore.options.ParsingConverter;
+import io.regionstore.rpc.LocalPorts;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 
 /** The options that shape a local cluster. */
@@ -70,8 +74,41 @@ final class ClusterArguments {
       description = "How long to wait for the cluster to serve. Default: 2m.")
   private @Nullable Duration startTimeout;
 
-  boolean hasBasePort() {
-    return basePort != null;
+  /** Reserves free ports, unless the command line names a base port. */
+  void reservePortsIfAbsent() {
+    basePort = Objects.requireNonNullElseGet(basePort, LocalPorts::reserveBlock);
+  }
+
+  /** Sets the numbers of region servers and file servers that the command line does not give. */
+  void setServerCountsIfAbsent(int count) {
+    regionServerCount = Objects.requireNonNullElse(regionServerCount, count);
+    fileServerCount = Objects.requireNonNullElse(fileServerCount, count);
+  }
+
+  /** Returns an empty list for all CPUs. */
+  String getCpuList() {
+    return Objects.requireNonNullElse(cpuList, "");
+  }
+
+  /** Returns the options that are set, as arguments of {@code cluster start}. */
+  List<String> formatArguments() {
+    return CommandSpec.forAnnotatedObject(this).options().stream()
+        .flatMap(
+            option ->
+                listValues(option.getValue()).map(value -> option.longestName() + "=" + value))
+        .toList();
+  }
+
+  private static Stream<?> listValues(@Nullable Object value) {
+    return switch (value) {
+      case null -> Stream.empty();
+      case Boolean isSet -> isSet ? Stream.of(true) : Stream.empty();
+      case Duration duration -> Stream.of(duration.toMillis() + "ms");
+      case List<?> elements -> elements.stream();
+      case Map<?, ?> entries ->
+          entries.entrySet().stream().map(entry -> entry.getKey() + "=" + entry.getValue());
+      default -> Stream.of(value);
+    };
   }
 
   /** Overrides {@code options} with those on the command line, and returns them. */

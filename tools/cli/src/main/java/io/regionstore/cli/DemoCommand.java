@@ -1,5 +1,6 @@
 package io.regionstore.cli;
 
+import io.regionstore.bench.local.OwnBuild;
 import io.regionstore.commandsupport.OutputArguments;
 import io.regionstore.launcher.LocalCluster;
 import io.regionstore.launcher.Signal;
@@ -67,7 +68,7 @@ final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (var temporaryCluster = new TemporaryCluster(output)) {
+    try (var temporaryCluster = new TemporaryCluster(new OwnBuild(), output)) {
       LocalCluster cluster = temporaryCluster.start(clusterArguments);
       var killer = new ServerKiller(cluster);
       Report report =

@@ -1,14 +1,15 @@
 package io.regionstore.cli;
 
-import io.regionstore.bench.RegionStoreDriver;
+import io.regionstore.bench.local.Build;
+import io.regionstore.bench.local.LocalScenario;
+import io.regionstore.bench.local.OtherBuild;
+import io.regionstore.bench.local.OwnBuild;
 import io.regionstore.commandsupport.OutputArguments;
-import io.regionstore.launcher.LocalCluster;
 import io.regionstore.launcher.ProcessStatus;
 import io.regionstore.launcher.Role;
 import io.regionstore.workload.FleetOptions;
 import io.regionstore.workload.Report;
 import io.regionstore.workload.Scenario;
-import io.regionstore.workload.ScenarioBenchmark;
 import io.regionstore.workload.ScenarioOptions;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,6 +41,9 @@ import picocli.CommandLine.Spec;
 final class LocalBenchCommand implements Callable<Integer> {
   private static final Pattern PEAK_RESIDENT_KIB = Pattern.compile("VmHWM:\\s*(\\d+) kB");
 
+  /** Two survivors of three could not drain a backlog at 60% of their capacity. */
+  private static final int SCENARIO_SERVER_COUNT = 5;
+
   @Spec private CommandSpec command;
   @Mixin private ClusterArguments clusterArguments;
   @Mixin private OutputArguments output;
@@ -48,8 +52,15 @@ final class LocalBenchCommand implements Callable<Integer> {
       names = "--scenario",
       paramLabel = "NAME",
       description =
-          "Run 'bench scenario NAME' instead, and cause its fault. One of: ${COMPLETION-CANDIDATES}.")
+          "Run 'bench scenario NAME' instead, and cause its fault. The cluster then has 5 region servers and 5 file servers by default. One of: ${COMPLETION-CANDIDATES}.")
   private @Nullable Scenario scenario;
+
+  @Option(
+      names = "--build",
+      paramLabel = "DIRECTORY",
+      description =
+          "Measure the servers and the client of this checkout or unpacked tarball, of release 0.3.0 or later.")
+  private @Nullable Path buildDirectory;
 
   @Parameters(
       paramLabel = "BENCH_OPTION",
@@ -59,18 +70,20 @@ final class LocalBenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     checkBenchArguments();
-    try (var temporaryCluster = new TemporaryCluster(output)) {
-      LocalCluster cluster = temporaryCluster.start(clusterArguments);
+    Build build = buildDirectory == null ? new OwnBuild() : new OtherBuild(buildDirectory);
+    try (var temporaryCluster = new TemporaryCluster(build, output)) {
       Report report =
-          scenario == null ? runFleet(temporaryCluster, cluster) : runScenario(scenario, cluster);
+          scenario == null
+              ? runFleet(temporaryCluster)
+              : runScenario(scenario, temporaryCluster, build);
       output.printResult(report.getFields(), report::formatTable);
       return report.getViolationCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
     }
   }
 
-  private Report runFleet(TemporaryCluster temporaryCluster, LocalCluster cluster)
-      throws InterruptedException {
-    List<ProcessStatus> processes = cluster.listProcesses();
+  private Report runFleet(TemporaryCluster temporaryCluster)
+      throws IOException, InterruptedException {
+    List<ProcessStatus> processes = temporaryCluster.start(clusterArguments).listProcesses();
     var arguments = new ArrayList<>(benchArguments);
     processes.forEach(process -> arguments.add("--server-pids=" + process.pid().orElseThrow()));
     Report report = temporaryCluster.runFleetBenchmark(arguments, output::printProgress);
@@ -78,14 +91,15 @@ final class LocalBenchCommand implements Callable<Integer> {
     return report;
   }
 
-  private Report runScenario(Scenario selectedScenario, LocalCluster cluster)
-      throws InterruptedException {
+  private Report runScenario(
+      Scenario selectedScenario, TemporaryCluster temporaryCluster, Build build)
+      throws IOException, InterruptedException {
     var options = ScenarioOptions.parseArguments(benchArguments.toArray(String[]::new));
-    var fault = new LocalScenarioFault(selectedScenario, cluster);
-    try (var driver = new RegionStoreDriver(cluster.createClientOptions())) {
-      return new ScenarioBenchmark(selectedScenario, driver, fault, options, output::printProgress)
-          .run();
-    }
+    var localScenario = new LocalScenario(selectedScenario, options, clusterArguments.getCpuList());
+    temporaryCluster.addResource(localScenario);
+    clusterArguments.setServerCountsIfAbsent(SCENARIO_SERVER_COUNT);
+    return localScenario.runScenario(
+        temporaryCluster.start(clusterArguments), build, output::printProgress);
   }
 
   private void checkBenchArguments() {
