@@ -30,3 +30,5 @@ The lagging member cannot tell this from a healthy leader beside a corrupt third
 
 **Tests.** `VerifiedDatabaseTest#rejectsALogWithAGapBeforeANewEpoch`, `#rejectsAnOlderSnapshotThatTheLogCannotComplete` and `#logsNoProposalOfADivergedLeader`;
 `CoordinatorDiskFaultTest#retiresOnlyTheDivergedMember` and `#replacesALogThatIsDamagedBeforeASyncedRecord`.
+
+Release 0.4.0 [replaced the vote](diverged-coordinator-keeps-its-data.md), and moved these tests of divergence to `DivergedMemberTest`.

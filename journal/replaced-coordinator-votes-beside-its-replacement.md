@@ -42,3 +42,5 @@ If a renewal was stored only by an absent peer and the disk is then lost again, 
 A replacement that starts on a *copy* of the running coordinator's directory renews nothing if the peers know no later disk epoch. Both then have one incarnation, and a partition gave two leaders on real processes.
 An incarnation per start would only narrow that: a restart does not wait until a majority of the others has stored it, and such a wait would end the restarts of a pinned quorum.
 `DuplicateMemberTest#admitsNoProcessWhoseDirectoryCopyHasJoined` is the expected failure.
+
+That conclusion was wrong, and [0.4.0 has an incarnation per start](coordinator-copy-votes-beside-its-original.md).

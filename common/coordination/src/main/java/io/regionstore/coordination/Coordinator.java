@@ -48,6 +48,7 @@ public final class Coordinator implements Service {
       Futures.fail(ErrorCode.UNAVAILABLE, "the coordinator has not started");
   private String startupState = "it is starting";
   private boolean isStopped;
+  private boolean isPinningEnabled = true;
 
   public Coordinator(
       String name,
@@ -64,6 +65,11 @@ public final class Coordinator implements Service {
     this.environment = environment;
     this.transport = transport;
     this.diskHook = diskHook;
+  }
+
+  /** For tests of the rules whose effect a {@link QuorumPin} would hide. Precedes the start. */
+  void disablePinning() {
+    isPinningEnabled = false;
   }
 
   @Override
@@ -158,8 +164,6 @@ public final class Coordinator implements Service {
                     .multipliedBy(MAX_SYNCS_PER_WRITE)));
     var monitor = new DiskMonitor(directoryIdentity, diskHook, diskTimeout);
     var zooKeeper = new EmbeddedZooKeeper(settings, ensemble, dataDirectory, monitor);
-    Optional<Duration> absentMemberTimeout =
-        settings.get(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT);
     return DiskTasks.supplyOnDisk(
             environment,
             () -> {
@@ -182,6 +186,6 @@ public final class Coordinator implements Service {
                     zooKeeper,
                     diskEpochs,
                     monitor,
-                    absentMemberTimeout));
+                    isPinningEnabled));
   }
 }

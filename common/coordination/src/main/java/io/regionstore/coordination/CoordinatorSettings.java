@@ -4,7 +4,6 @@ import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Setting;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 
 /** The settings of the coordinators, and how other roles find them. */
 public final class CoordinatorSettings {
@@ -30,21 +29,7 @@ public final class CoordinatorSettings {
           "The time that a follower has to connect to a new leader and copy its data. A coordinator"
               + " leaves its quorum if a disk write exceeds both this and twice the failure timeout.");
 
-  /**
-   * Gains a restart without an operator when a coordinator never returns from a power loss. It is
-   * off because a rolled-back disk beside the absent member then loses committed records. Turn it
-   * on only where no disk can be rolled back. See journal/coordinator-disk-guard.md.
-   */
-  public static final Setting<Optional<Duration>> ABSENT_MEMBER_TIMEOUT =
-      Setting.ofOptionalDuration(
-          "coordinator.absent-member-timeout",
-          "off",
-          "If set, how long a restarted coordinator waits for an absent member that might know its"
-              + " disk to be old. If `off`, it waits until that member returns, is replaced or is"
-              + " declared lost. With a timeout, a rolled-back disk can lose committed records.");
-
-  public static final List<Setting<?>> ALL =
-      List.of(COORDINATORS, FAILURE_TIMEOUT, JOIN_TIMEOUT, ABSENT_MEMBER_TIMEOUT);
+  public static final List<Setting<?>> ALL = List.of(COORDINATORS, FAILURE_TIMEOUT, JOIN_TIMEOUT);
 
   private CoordinatorSettings() {}
 

@@ -2,18 +2,11 @@ package io.regionstore.coordination;
 
 import java.io.IOException;
 
-/** A transaction does not produce on this member's tree the digest that its leader computed. */
-@SuppressWarnings("serial") // It is never serialized.
+/** A tree lacks the digest of its own last transaction, so it is corrupt. */
 final class DigestMismatchException extends IOException {
-  private final long zxid;
+  private static final long serialVersionUID = 1;
 
   DigestMismatchException(long zxid) {
-    super(
-        "the digest of this member's tree differs from the leader's at zxid=0x%x".formatted(zxid));
-    this.zxid = zxid;
-  }
-
-  long getZxid() {
-    return zxid;
+    super("the digest of the tree differs from that of its transaction zxid=0x%x".formatted(zxid));
   }
 }

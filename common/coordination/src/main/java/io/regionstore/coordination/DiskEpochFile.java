@@ -145,17 +145,13 @@ final class DiskEpochFile {
     return record.getKnownDiskEpochsList();
   }
 
-  List<Long> getServedDiskEpochs() {
-    return record.getServedDiskEpochsList();
-  }
-
   /** Returns whether this member is known to have reached a state that its disk lacks. */
   boolean isDiskOld() {
     return record.getKnownDiskEpochs(record.getMemberIndex()) > record.getDiskEpoch()
         || isSuperseded();
   }
 
-  /** Returns whether another disk of this member has been renewed since this one. */
+  /** Returns whether a process of this member has started on another disk since this one. */
   boolean isSuperseded() {
     return record.getKnownIncarnationsOrDefault(record.getMemberIndex(), 0)
         > record.getIncarnation();
@@ -189,8 +185,18 @@ final class DiskEpochFile {
     return isObsolete(getPin(), getKnownDiskEpochs());
   }
 
+  /**
+   * Also passes two disk epochs, so a copy of this disk without the pin is old even after its own
+   * admission. It could otherwise serve with an excluded member, while this disk uses the pin.
+   */
   CompletableFuture<Void> storePin(PinRecord pin) {
-    return updateRecord(builder -> builder.setPin(pin));
+    return updateRecord(
+        builder -> {
+          if (!isDiskOld()) {
+            passKnownDiskEpoch(builder.setPin(pin));
+            passKnownDiskEpoch(builder);
+          }
+        });
   }
 
   CompletableFuture<Void> releasePin() {
@@ -239,41 +245,34 @@ final class DiskEpochFile {
   /**
    * Starts the next disk epoch, unless the disk has turned out to be old.
    *
-   * @param isServing whether this member is in a quorum
    * @param dataDescriber sets the fields that describe the ZooKeeper data
    */
-  CompletableFuture<Void> advanceDiskEpoch(
-      boolean isServing, Consumer<DiskEpochRecord.Builder> dataDescriber) {
+  CompletableFuture<Void> advanceDiskEpoch(Consumer<DiskEpochRecord.Builder> dataDescriber) {
+    return updateRecord(
+        builder -> {
+          dataDescriber.accept(builder);
+          if (!isDiskOld()) {
+            passKnownDiskEpoch(builder);
+          }
+        });
+  }
+
+  /** Starts the next disk epoch and incarnation, unless the disk has turned out to be old. */
+  CompletableFuture<Void> admitDisk() {
     return updateRecord(
         builder -> {
           if (!hasIdentity()) {
             builder.getIdentityBuilder().setEnsembleId(environment.getRandom().nextLong());
           }
-          dataDescriber.accept(builder);
           if (!isDiskOld()) {
-            passKnownDiskEpoch(builder);
-          }
-          if (isServing) {
-            builder
-                .clearServedDiskEpochs()
-                .addAllServedDiskEpochs(builder.getKnownDiskEpochsList());
+            startIncarnation(builder);
           }
         });
   }
 
   /** Makes an old disk current. Its ZooKeeper data must have been retired. */
   CompletableFuture<Void> renewDisk() {
-    return updateRecord(
-        builder -> {
-          passKnownDiskEpoch(builder.clearSyncedZxid());
-          int ownIndex = builder.getMemberIndex();
-          long renewalCount = builder.getKnownIncarnationsOrDefault(ownIndex, 0) >>> Integer.SIZE;
-          // The random bits order the concurrent renewals of two processes with one address.
-          long incarnation =
-              ((renewalCount + 1) << Integer.SIZE)
-                  | Integer.toUnsignedLong(environment.getRandom().nextInt());
-          builder.setIncarnation(incarnation).putKnownIncarnations(ownIndex, incarnation);
-        });
+    return updateRecord(builder -> startIncarnation(builder.clearSyncedZxid()));
   }
 
   /** Rejects further updates, and completes when the earlier ones have ended. */
@@ -315,6 +314,17 @@ final class DiskEpochFile {
     if (isLostDiskEpoch(diskEpoch) && !builder.getPin().containsExcludedDiskEpochs(index)) {
       builder.clearPin();
     }
+  }
+
+  private void startIncarnation(DiskEpochRecord.Builder builder) {
+    passKnownDiskEpoch(builder);
+    int ownIndex = builder.getMemberIndex();
+    long startCount = builder.getKnownIncarnationsOrDefault(ownIndex, 0) >>> Integer.SIZE;
+    // The random bits order the concurrent starts of two processes with one address.
+    long incarnation =
+        ((startCount + 1) << Integer.SIZE)
+            | Integer.toUnsignedLong(environment.getRandom().nextInt());
+    builder.setIncarnation(incarnation).putKnownIncarnations(ownIndex, incarnation);
   }
 
   private static void passKnownDiskEpoch(DiskEpochRecord.Builder builder) {

@@ -50,7 +50,9 @@ final class DiskGuard {
     RUNNING,
     /** ZooKeeper has failed, and is reloaded when the disk accepts a write. */
     RECOVERING,
-    /** Another process has renewed a disk as this member. A renewal here would displace it. */
+    /** The data verifies but differs from a leader's, so it is kept until an operator decides. */
+    DIVERGED,
+    /** Another process has started as this member. A new incarnation here would displace it. */
     SUPERSEDED
   }
 
@@ -62,16 +64,15 @@ final class DiskGuard {
   private final LeaderApproval leaderApproval = new LeaderApproval();
   private final QuorumPin pin;
   private final RestartEvidence evidence;
-  private final DivergenceEvidence divergence;
+  private final RetirementEvidence retirementEvidence;
+  private final DivergenceMarker divergenceMarker;
   private final IncarnationFence fence;
   private final DiskMonitor monitor;
-  private final Optional<Duration> absentMemberTimeout;
+  private final boolean isPinningEnabled;
   private Phase phase = Phase.CHECKING;
 
   /** Waits are counted in steps, so that a pause of this process does not end one. */
   private long stepsInPhase;
-
-  private long stepCount;
 
   /** Whether the last step could not proceed without a further peer. */
   private boolean isAwaitingPeers;
@@ -79,8 +80,8 @@ final class DiskGuard {
   /** Whether this process has found its disk current, or has renewed it. */
   private boolean wasDiskCurrent;
 
-  /** Whether the disk has been renewed, and ZooKeeper has not started since. */
-  private boolean isRenewalPending;
+  /** Whether this process has drawn an incarnation, and ZooKeeper has not started since. */
+  private boolean isIncarnationPending;
 
   /** Whether the data is unusable for a reason that may be transient, such as a read error. */
   private boolean isLoadRetryable;
@@ -101,7 +102,7 @@ final class DiskGuard {
       EmbeddedZooKeeper zooKeeper,
       DiskEpochFile diskEpochs,
       DiskMonitor monitor,
-      Optional<Duration> absentMemberTimeout) {
+      boolean isPinningEnabled) {
     this.environment = environment;
     this.ensemble = ensemble;
     this.zooKeeper = zooKeeper;
@@ -110,10 +111,11 @@ final class DiskGuard {
         new PeerExchange(ensemble, transport, diskEpochs, this::describeMember, leaderApproval);
     this.pin = new QuorumPin(ensemble, zooKeeper, diskEpochs, peers);
     this.evidence = new RestartEvidence(ensemble, diskEpochs, peers, pin, leaderApproval);
-    this.divergence = new DivergenceEvidence(ensemble, zooKeeper, peers);
+    this.retirementEvidence = new RetirementEvidence(ensemble, zooKeeper, peers);
+    this.divergenceMarker = zooKeeper.getDivergenceMarker();
     this.fence = new IncarnationFence(diskEpochs::getRecord);
     this.monitor = monitor;
-    this.absentMemberTimeout = absentMemberTimeout;
+    this.isPinningEnabled = isPinningEnabled;
     new AdminHandlers(ensemble, diskEpochs, peers).serveMethods(transport, this::buildReport);
   }
 
@@ -127,7 +129,7 @@ final class DiskGuard {
     isStopped = true;
     monitor.stopChecks();
     return currentStep
-        // A member that has just joined would otherwise have no record of that.
+        // The record then names the last synced transaction.
         .thenCompose(
             _ ->
                 zooKeeper.isServing()
@@ -144,6 +146,9 @@ final class DiskGuard {
   Optional<String> findUnreadyReason() {
     if (phase == Phase.SUPERSEDED) {
       return Optional.of(SUPERSEDED_REASON);
+    }
+    if (phase == Phase.DIVERGED) {
+      return Optional.of(divergenceMarker.describeState());
     }
     Optional<String> fault =
         monitor
@@ -175,7 +180,6 @@ final class DiskGuard {
       return;
     }
     stepsInPhase++;
-    stepCount++;
     isAwaitingPeers = false;
     fence.closeExpiredConnections();
     currentStep =
@@ -217,18 +221,12 @@ final class DiskGuard {
       return stopZooKeeper(Phase.AWAITING_QUORUM);
     }
     if (zooKeeper.hasCrashed()) {
-      LOGGER.error("ZooKeeper has failed, and is restarted");
-      isLoadRetryable = zooKeeper.findFailure().orElse(null) instanceof IncompleteLogException;
-      return stopZooKeeper(isLoadRetryable ? Phase.AWAITING_QUORUM : Phase.RECOVERING);
+      return stopFailedZooKeeper();
     }
-    Optional<String> retirementReason = divergence.findRetirementReason(getStepInterval());
+    Optional<String> retirementReason = retirementEvidence.findRetirementReason(getStepInterval());
     if (retirementReason.isPresent() && phase != Phase.AWAITING_QUORUM) {
       LOGGER.error("The coordination data on this disk is corrupt: {}", retirementReason.get());
       return stopZooKeeper(Phase.AWAITING_QUORUM);
-    }
-    if (absentMemberTimeout.isPresent() && diskEpochs.getPin().hasLogPosition()) {
-      // A pin from before the timeout was set would cause a wait that the timeout does not end.
-      return diskEpochs.releasePin();
     }
     if ((phase == Phase.PUBLISHING || phase == Phase.JOINING)
         && pin.findOwnExcludedDiskEpoch().equals(Optional.of(diskEpochs.getDiskEpoch()))) {
@@ -251,8 +249,28 @@ final class DiskGuard {
           maintainPin()
               .thenCompose(_ -> advanceDiskEpoch())
               .thenCompose(_ -> purgeSnapshotsIfDue());
+      case DIVERGED ->
+          DiskTasks.supplyOnDisk(environment, divergenceMarker::isPresent)
+              .thenAccept(
+                  isPresent -> {
+                    if (!isPresent) {
+                      enterPhase(Phase.RECOVERING);
+                    }
+                  });
       case SUPERSEDED -> Futures.completedVoid();
     };
+  }
+
+  private CompletableFuture<Void> stopFailedZooKeeper() {
+    Exception failure = zooKeeper.findFailure().orElse(null);
+    if (failure instanceof DivergenceException divergence) {
+      LOGGER.error("This coordinator leaves its quorum: {}", divergenceMarker.describeState());
+      return DiskTasks.runOnDisk(environment, () -> divergenceMarker.createFile(divergence))
+          .thenCompose(_ -> stopZooKeeper(Phase.DIVERGED));
+    }
+    LOGGER.error("ZooKeeper has failed, and is restarted");
+    isLoadRetryable = failure instanceof IncompleteLogException;
+    return stopZooKeeper(isLoadRetryable ? Phase.AWAITING_QUORUM : Phase.RECOVERING);
   }
 
   private CompletableFuture<Void> leaveEnsemble() {
@@ -271,15 +289,23 @@ final class DiskGuard {
       return awaitPeers("the first coordinator to draw the id of the new ensemble");
     }
     return DiskTasks.runOnDisk(environment, zooKeeper::initializeData)
-        .thenCompose(_ -> advanceDiskEpoch())
-        .thenRun(() -> enterPhase(Phase.PUBLISHING));
+        .thenCompose(_ -> diskEpochs.admitDisk())
+        .thenRun(this::publishIncarnation);
   }
 
   private CompletableFuture<Void> admitUsedDisk() {
-    if (!evidence.isUsedDiskConfirmed(hasTimedOut(stepsInPhase))) {
+    if (!evidence.isUsedDiskConfirmed()) {
       return awaitPeers("other coordinators to confirm that this disk was not rolled back");
     }
-    return advanceDiskEpoch().thenRun(() -> enterPhase(Phase.PUBLISHING));
+    return diskEpochs.admitDisk().thenRun(this::publishIncarnation);
+  }
+
+  private void publishIncarnation() {
+    // A response that was stored just before the admission may have prevented it.
+    if (!diskEpochs.isDiskOld()) {
+      isIncarnationPending = true;
+      enterPhase(Phase.PUBLISHING);
+    }
   }
 
   /**
@@ -299,7 +325,7 @@ final class DiskGuard {
       retirement =
           retireData()
               .thenCompose(_ -> DiskTasks.runOnDisk(environment, zooKeeper::initializeData));
-    } else if (divergence.isTreeConfirmedByMajority()) {
+    } else if (retirementEvidence.isTreeConfirmedByMajority()) {
       LOGGER.info("Copying the coordination data from the leader before this member votes");
       retirement = retireData();
     } else if (isLoadRetryable && !diskEpochs.isDiskOld() && stepsInPhase > STEPS_PER_LOAD_RETRY) {
@@ -309,10 +335,7 @@ final class DiskGuard {
           "a quorum of other coordinators, because this disk is empty, old or corrupt");
     }
     isLoadRetryable = false;
-    isRenewalPending = true;
-    return retirement
-        .thenCompose(_ -> diskEpochs.renewDisk())
-        .thenRun(() -> enterPhase(Phase.PUBLISHING));
+    return retirement.thenCompose(_ -> diskEpochs.renewDisk()).thenRun(this::publishIncarnation);
   }
 
   /**
@@ -337,8 +360,8 @@ final class DiskGuard {
         < Math.max(ensemble.getQuorumPeerCount(), peers.listCurrentStatuses().size())) {
       return awaitPeers("the other coordinators to store this disk's epoch");
     }
-    if (isRenewalPending && !evidence.isRenewalPublished()) {
-      return awaitPeers("a majority of other coordinators to store that this disk was renewed");
+    if (isIncarnationPending && !evidence.isIncarnationPublished()) {
+      return awaitPeers("a majority of other coordinators to store this process's incarnation");
     }
     if (peers.isPredecessorConnected()) {
       return awaitPeers("the replaced process with this address to leave its quorum");
@@ -346,8 +369,13 @@ final class DiskGuard {
     if (pin.findOwnExcludedDiskEpoch().isPresent()) {
       return awaitPeers("the coordinators that served without this one to admit it");
     }
-    isRenewalPending = false;
-    return loadData();
+    isIncarnationPending = false;
+    return loadUnlessDiverged();
+  }
+
+  private CompletableFuture<Void> loadUnlessDiverged() {
+    return DiskTasks.supplyOnDisk(environment, divergenceMarker::isPresent)
+        .thenCompose(isDiverged -> isDiverged ? stopZooKeeper(Phase.DIVERGED) : loadData());
   }
 
   private CompletableFuture<Void> loadData() {
@@ -391,7 +419,7 @@ final class DiskGuard {
     zooKeeper
         .findLogPosition()
         .ifPresent(position -> leaderApproval.recordPosition(ensemble.ownIndex(), position));
-    Set<Integer> leaders = evidence.findApprovedLeaders(hasTimedOut(stepCount));
+    Set<Integer> leaders = evidence.findApprovedLeaders();
     isApprovedLeader = leaders::contains;
     isAwaitingPeers =
         leaders.stream()
@@ -404,33 +432,27 @@ final class DiskGuard {
       return awaitPeers(
           "another coordinator of the last quorum to admit the one that has returned");
     }
-    return absentMemberTimeout.isEmpty() ? pin.pinMinimalMajority() : Futures.completedVoid();
-  }
-
-  private boolean hasTimedOut(long waitedStepCount) {
-    return absentMemberTimeout
-        .filter(timeout -> waitedStepCount > timeout.dividedBy(STARTUP_STEP_INTERVAL))
-        .isPresent();
+    return isPinningEnabled ? pin.pinMinimalMajority() : Futures.completedVoid();
   }
 
   private Duration getStepInterval() {
-    return phase == Phase.RUNNING || phase == Phase.RECOVERING || phase == Phase.SUPERSEDED
-        ? DISK_EPOCH_INTERVAL
-        : STARTUP_STEP_INTERVAL;
+    return switch (phase) {
+      case RUNNING, RECOVERING, DIVERGED, SUPERSEDED -> DISK_EPOCH_INTERVAL;
+      case CHECKING, AWAITING_QUORUM, PUBLISHING, JOINING -> STARTUP_STEP_INTERVAL;
+    };
   }
 
   private CompletableFuture<Void> advanceDiskEpoch() {
-    return diskEpochs.advanceDiskEpoch(zooKeeper.isServing(), zooKeeper::describeData);
+    return diskEpochs.advanceDiskEpoch(zooKeeper::describeData);
   }
 
   private MemberStatus.Builder describeMember() {
     MemberStatus.Builder status = MemberStatus.newBuilder().setIsServing(zooKeeper.isServing());
     status.addAllSupersededIndexes(fence.listSupersededIndexes());
-    if (phase == Phase.AWAITING_QUORUM) {
+    if (phase == Phase.AWAITING_QUORUM || phase == Phase.DIVERGED) {
       return status.setLogPosition(LogPosition.getDefaultInstance());
     }
     zooKeeper.findLogPosition().ifPresent(status::setLogPosition);
-    zooKeeper.findRejection().ifPresent(status::setRejection);
     zooKeeper.findTreeState().ifPresent(status::setTreeState);
     zooKeeper.findLeaderIndex().ifPresent(status::setLeaderIndex);
     return status;
@@ -463,7 +485,7 @@ final class DiskGuard {
     phase = newPhase;
     wasDiskCurrent |= newPhase == Phase.PUBLISHING;
     stepsInPhase = 0;
-    divergence.resetTreeConfirmation();
+    retirementEvidence.resetTreeConfirmation();
   }
 
   private CompletableFuture<Void> awaitPeers(String subject) {

@@ -3,7 +3,6 @@ package io.regionstore.coordination;
 import static java.util.Map.entry;
 import static java.util.Objects.requireNonNull;
 
-import io.regionstore.coordination.CoordinatorMessages.DigestRejection;
 import io.regionstore.coordination.CoordinatorMessages.DiskEpochRecord;
 import io.regionstore.coordination.CoordinatorMessages.LogPosition;
 import io.regionstore.coordination.CoordinatorMessages.TreeState;
@@ -23,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntPredicate;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.zookeeper.server.PurgeTxnLog;
@@ -82,8 +80,6 @@ final class EmbeddedZooKeeper {
   private final int failureTicks;
   private final int joinTicks;
   private final DiskMonitor monitor;
-  private final AtomicReference<Optional<DigestRejection>> rejection =
-      new AtomicReference<>(Optional.empty());
   private volatile @Nullable GuardedPeer peer;
 
   /**
@@ -130,9 +126,8 @@ final class EmbeddedZooKeeper {
     findWorkingPeer().ifPresent(member -> member.getFiles().recordFailure(new IOException(reason)));
   }
 
-  /** Returns the last digest mismatch with a leader, unless it has been resolved. */
-  Optional<DigestRejection> findRejection() {
-    return rejection.updateAndGet(last -> last.filter(rejected -> !isResolved(rejected)));
+  DivergenceMarker getDivergenceMarker() {
+    return new DivergenceMarker(directory.resolve("diverged"), monitor);
   }
 
   /** Returns -1 if the member is stopped. */
@@ -251,7 +246,6 @@ final class EmbeddedZooKeeper {
       Files.move(directory, oldDirectory);
     }
     durableZxid = -1;
-    rejection.set(Optional.empty());
     DurableFiles.syncDirectory(requireNonNull(directory.toAbsolutePath().getParent()));
   }
 
@@ -320,26 +314,8 @@ final class EmbeddedZooKeeper {
         .filter(member -> member.getZabState() == QuorumPeer.ZabState.BROADCAST);
   }
 
-  private boolean isResolved(DigestRejection rejected) {
-    return findServingPeer()
-        .filter(
-            member ->
-                member.getLeaderIndex() != rejected.getLeaderIndex()
-                    || member.getFiles().getLastAppendedZxid() >= rejected.getZxid())
-        .isPresent();
-  }
-
   private void handleFailure(GuardedPeer member, Exception failure) {
-    LOGGER.error("This coordinator leaves its quorum, and reloads {}", directory, failure);
-    if (failure instanceof DigestMismatchException mismatch) {
-      rejection.set(
-          Optional.of(
-              DigestRejection.newBuilder()
-                  .setLeaderIndex(member.getLeaderIndex())
-                  .setEpoch(member.findAcceptedEpoch())
-                  .setZxid(mismatch.getZxid())
-                  .build()));
-    }
+    LOGGER.error("This coordinator leaves its quorum, and closes {}", directory, failure);
     // The shutdown joins the thread that has failed, and blocks for as long as the disk does.
     Thread.ofPlatform().daemon().name("zookeeper-shutdown").start(member::shutdown);
   }

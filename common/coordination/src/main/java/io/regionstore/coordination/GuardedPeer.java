@@ -11,6 +11,7 @@ import org.apache.zookeeper.KeeperException.NoNodeException;
 import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.common.X509Exception;
 import org.apache.zookeeper.data.Stat;
+import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.Follower;
@@ -198,6 +199,13 @@ final class GuardedPeer extends QuorumPeer {
         } catch (IOException exception) {
           throw new UncheckedIOException(exception);
         }
+      }
+
+      // The digest of a corrupt tree's proposal would make the followers count as diverged.
+      @Override
+      public Proposal propose(Request request) throws XidRolloverException {
+        getTree().verifyDigest();
+        return super.propose(request);
       }
 
       @Override

@@ -18,14 +18,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a process out of every quorum once a replacement at its address has renewed its disk.
- * ZooKeeper cannot distinguish the two, because they have the same server id.
+ * Keeps a process out of every quorum once a replacement has started at its address. ZooKeeper
+ * cannot distinguish the two, because they have the same server id.
  *
- * <p>Each renewal starts a higher incarnation of the member. A member that has stored it accepts no
- * lower one as its follower or leader, and reports the earlier connections that remain. The
- * replacement starts ZooKeeper after a majority of the others has stored it, and has none. A leader
- * admits no follower while it has one, so the superseded process gains no quorum through it.
- * Neither does it admit a follower that knows a higher incarnation of any member than it does.
+ * <p>Each start or renewal draws a higher incarnation of the member, also on a copy of its disk. A
+ * member that has stored it accepts no lower one as its follower or leader, and reports the earlier
+ * connections that remain. The replacement starts ZooKeeper after a majority of the others has
+ * stored it, and has none. A leader admits no follower while it has one, so the superseded process
+ * gains no quorum through it. Neither does it admit a follower that knows a higher incarnation of
+ * any member than it does.
  *
  * <pre>
  * header = followerIndex:int32 followerIncarnation:int64 minLeaderIncarnation:int64
@@ -91,6 +92,11 @@ final class IncarnationFence {
     }
     synchronized (connectionsByThread) {
       DiskEpochRecord record = recordSupplier.get();
+      // The response that supersedes this leader can also release its pin, before it has stopped.
+      minLeaderIncarnation =
+          Math.max(
+              minLeaderIncarnation,
+              record.getKnownIncarnationsOrDefault(record.getMemberIndex(), 0));
       long minFollowerIncarnation = record.getKnownIncarnationsOrDefault(followerIndex, 0);
       if (followerIncarnation < minFollowerIncarnation
           || record.getIncarnation() < minLeaderIncarnation) {

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +31,6 @@ final class PeerExchange {
           MemberStatus.parser());
 
   static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
-
-  /** Members that stop together differ by up to this many disk epochs of a third. */
-  private static final int MAX_DISK_EPOCH_SKEW = 5;
 
   private static final class Peer {
     final int index;
@@ -98,17 +94,14 @@ final class PeerExchange {
     return getPeer(peerIndex).status != null;
   }
 
-  /**
-   * Returns whether this member was in a quorum with a peer that has not responded, after all that
-   * have responded had left it. Only that peer can tell whether this disk was rolled back since.
-   */
-  boolean needsAbsentPeer() {
-    return peers.stream().filter(peer -> peer.status == null).anyMatch(this::isOnlyWitness);
+  /** Returns whether the peer has stored this disk's epoch and incarnation. */
+  boolean isPeerInformed(int peerIndex) {
+    MemberStatus status = getPeer(peerIndex).status;
+    return status != null && isInformed(status);
   }
 
-  /** Counts the peers that have stored this disk's epoch and incarnation. */
-  int countInformedPeers() {
-    return countPeers(this::isInformed);
+  long countInformedPeers() {
+    return peers.stream().filter(peer -> isPeerInformed(peer.index)).count();
   }
 
   /**
@@ -214,23 +207,6 @@ final class PeerExchange {
         > ensemble.getQuorumPeerCount();
   }
 
-  private boolean isOnlyWitness(Peer absent) {
-    long minDiskEpoch =
-        getDiskEpoch(diskEpochs.getServedDiskEpochs(), absent) - MAX_DISK_EPOCH_SKEW;
-    return countPeers(
-            status -> getDiskEpoch(status.getServedDiskEpochsList(), absent) >= minDiskEpoch)
-        == 0;
-  }
-
-  private static long getDiskEpoch(List<Long> servedDiskEpochs, Peer peer) {
-    return servedDiskEpochs.isEmpty() ? 0 : servedDiskEpochs.get(peer.index);
-  }
-
-  private int countPeers(Predicate<MemberStatus> condition) {
-    return (int)
-        peers.stream().filter(peer -> peer.status != null && condition.test(peer.status)).count();
-  }
-
   @SuppressWarnings("FutureReturnValueIgnored") // peer.failure receives the failure.
   private void callPeer(Peer peer) {
     peer.isCallPending = true;
@@ -281,7 +257,6 @@ final class PeerExchange {
         .get()
         .setCoordinators(ensemble.formatMembers())
         .addAllKnownDiskEpochs(diskEpochs.getKnownDiskEpochs())
-        .addAllServedDiskEpochs(diskEpochs.getServedDiskEpochs())
         .addAllMemberNames(diskEpochs.getMemberNames())
         .setMemberIndex(ensemble.ownIndex())
         .setIncarnation(diskEpochs.getRecord().getIncarnation())

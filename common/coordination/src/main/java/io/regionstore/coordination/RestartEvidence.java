@@ -12,8 +12,7 @@ import java.util.function.IntPredicate;
  *
  * <p>Every quorum that it was in includes a peer from any majority that excludes it, so such a
  * majority suffices. A peer that is declared lost counts as one that responds with an empty disk.
- * One peer fewer suffices with a confirmed {@link QuorumPin}, or after the optional {@link
- * CoordinatorSettings#ABSENT_MEMBER_TIMEOUT}, which is the parameter {@code hasTimedOut}.
+ * One peer fewer suffices with a confirmed {@link QuorumPin}.
  */
 record RestartEvidence(
     Ensemble ensemble,
@@ -24,38 +23,31 @@ record RestartEvidence(
 
   /** An empty disk is new only if no peer knows it, so every peer is required. */
   boolean isNewDiskConfirmed() {
-    return countRespondingOrLostPeers() == ensemble.getMemberCount() - 1;
+    return countMatchingOrLostPeers(peers::hasResponded) == ensemble.getMemberCount() - 1;
   }
 
-  boolean isUsedDiskConfirmed(boolean hasTimedOut) {
-    long peerCount = countRespondingOrLostPeers();
-    if (peerCount != ensemble.getQuorumPeerCount()) {
-      return peerCount > ensemble.getQuorumPeerCount();
-    }
-    return pin.findConfirmedPosition().isPresent() || (hasTimedOut && !peers.needsAbsentPeer());
+  boolean isUsedDiskConfirmed() {
+    return intersectsEveryQuorum(peers::hasResponded);
   }
 
   /**
-   * Returns whether a majority that excludes this member has stored its renewed disk epoch, which
-   * revokes a declaration. With fewer, one rollback could restore the declaration on a majority.
+   * Returns whether every quorum of another process of this member needs a peer that has stored
+   * this process's incarnation. Those peers have also stored its disk epoch, so one rollback cannot
+   * restore on a majority a declaration that this epoch revokes.
    */
-  boolean isRenewalPublished() {
-    return peers.countInformedPeers() + diskEpochs.listLostPeers().size()
-        > ensemble.getQuorumPeerCount();
+  boolean isIncarnationPublished() {
+    return intersectsEveryQuorum(peers::isPeerInformed);
   }
 
   /** Returns the members whose logs have every committed transaction that this one acknowledged. */
-  Set<Integer> findApprovedLeaders(boolean hasTimedOut) {
+  Set<Integer> findApprovedLeaders() {
     IntPredicate isWitness =
-        index ->
-            index != ensemble.ownIndex()
-                && !diskEpochs.isDeclaredLost(index)
-                && (!hasTimedOut || peers.isResponding(index));
+        index -> index != ensemble.ownIndex() && !diskEpochs.isDeclaredLost(index);
     long peerCount = leaderApproval.countMembers(isWitness) + diskEpochs.listLostPeers().size();
     if (peerCount < ensemble.getQuorumPeerCount()) {
       return Set.of();
     }
-    if (peerCount > ensemble.getQuorumPeerCount() || hasTimedOut) {
+    if (peerCount > ensemble.getQuorumPeerCount()) {
       return leaderApproval.findApprovedLeaders(isWitness);
     }
     IntPredicate isPinnedWitness = isWitness.and(index -> !pin.isExcluded(index));
@@ -86,9 +78,15 @@ record RestartEvidence(
         && voterCount <= ensemble.getQuorumPeerCount();
   }
 
-  private long countRespondingOrLostPeers() {
+  private boolean intersectsEveryQuorum(IntPredicate isCounted) {
+    long peerCount = countMatchingOrLostPeers(isCounted);
+    return peerCount > ensemble.getQuorumPeerCount()
+        || (peerCount == ensemble.getQuorumPeerCount() && pin.findConfirmedPosition().isPresent());
+  }
+
+  private long countMatchingOrLostPeers(IntPredicate isCounted) {
     return ensemble.listPeerIndexes().stream()
-        .filter(index -> peers.hasResponded(index) || diskEpochs.isDeclaredLost(index))
+        .filter(index -> isCounted.test(index) || diskEpochs.isDeclaredLost(index))
         .count();
   }
 }

@@ -1,6 +1,7 @@
 package io.regionstore.coordination;
 
 import io.regionstore.coordination.CoordinatorMessages.TreeState;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -19,17 +20,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class SnapshotAwareTree extends DataTree {
   private final DigestPredictor predictor = new DigestPredictor(this);
-  private final Consumer<DigestMismatchException> mismatchListener;
+  private final Consumer<IOException> mismatchListener;
   private boolean isReplaying = true;
   private boolean hasComparedDigest;
   private boolean hasMismatch;
   private long lastAppliedZxid = -1;
+
+  /** The digest after the last transaction or the replay. Nothing else may change the tree. */
+  private long expectedDigest;
+
   private volatile long lastVerifiedZxid;
   private volatile long lastCommittedZxid;
   private volatile boolean isDiscarded;
 
-  /** {@code mismatchListener} runs if a transaction that is applied after the replay mismatches. */
-  SnapshotAwareTree(Consumer<DigestMismatchException> mismatchListener) {
+  /** {@code mismatchListener} runs before each unchecked exception for a mismatch. */
+  SnapshotAwareTree(Consumer<IOException> mismatchListener) {
     this.mismatchListener = mismatchListener;
   }
 
@@ -67,23 +72,38 @@ final class SnapshotAwareTree extends DataTree {
     if (hasMismatch || (!hasComparedDigest && getDigestFromLoadedSnapshot() != null)) {
       throw new DigestMismatchException(lastProcessedZxid);
     }
-    isReplaying = false;
+    if (isReplaying) {
+      expectedDigest = getTreeDigest();
+      isReplaying = false;
+    }
+    verifyDigest();
+  }
+
+  /** Returns the digest of the last transaction. Reports a mismatch and throws at another one. */
+  synchronized long verifyDigest() {
+    if (hasMismatch || (!isReplaying && getTreeDigest() != expectedDigest)) {
+      throw reportMismatch(new DigestMismatchException(lastProcessedZxid));
+    }
+    return getTreeDigest();
+  }
+
+  /** Makes {@link #finishReplay} require {@code digest}, unless a transaction follows. */
+  synchronized void expectDigest(long digest) {
+    hasMismatch = digest != getTreeDigest();
   }
 
   /** Verifies a proposal before it is logged. Takes every proposal, in order. */
   synchronized void verifyProposal(
       TxnHeader header, @Nullable Record proposal, @Nullable TxnDigest digest)
-      throws DigestMismatchException {
-    if (hasMismatch) {
-      throw new DigestMismatchException(lastAppliedZxid);
-    }
+      throws DivergenceException {
+    verifyDigest();
     // A member applies a commit without waiting for its own log.
     if (header.getZxid() > lastAppliedZxid) {
       OptionalLong predicted = predictor.predictDigest(header, proposal, lastAppliedZxid);
       if (digest != null
           && predicted.isPresent()
           && predicted.getAsLong() != digest.getTreeDigest()) {
-        throw new DigestMismatchException(header.getZxid());
+        throw new DivergenceException(header.getZxid());
       }
     }
   }
@@ -91,6 +111,9 @@ final class SnapshotAwareTree extends DataTree {
   @Override
   public synchronized ProcessTxnResult processTxn(
       TxnHeader header, Record transaction, @Nullable TxnDigest digest) {
+    if (!isReplaying) {
+      verifyDigest();
+    }
     ProcessTxnResult result = super.processTxn(header, transaction, digest);
     lastCommittedZxid = header.getZxid();
     return result;
@@ -109,11 +132,15 @@ final class SnapshotAwareTree extends DataTree {
       }
     }
     if (hasMismatch && !isReplaying) {
-      var mismatch = new DigestMismatchException(header.getZxid());
-      mismatchListener.accept(mismatch);
-      throw new UncheckedIOException(mismatch);
+      throw reportMismatch(new DigestMismatchException(header.getZxid()));
     }
+    expectedDigest = getTreeDigest();
     return true;
+  }
+
+  private UncheckedIOException reportMismatch(IOException mismatch) {
+    mismatchListener.accept(mismatch);
+    return new UncheckedIOException(mismatch);
   }
 
   /** ZooKeeper calls this if the digest at the end of a snapshot file differs. */

@@ -1,6 +1,8 @@
 package io.regionstore.coordination;
 
 import java.io.IOException;
+import org.apache.jute.InputArchive;
+import org.apache.jute.OutputArchive;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ZKDatabase;
@@ -68,6 +70,20 @@ class VerifiedDatabase extends ZKDatabase {
       throw new IncompleteLogException(files.getDurableZxid(), getTree().getLastAppliedZxid());
     }
     return getDataTreeLastProcessedZxid();
+  }
+
+  /** Precedes the snapshot for a follower with its digest. ZooKeeper sends it unverified. */
+  @Override
+  public void serializeSnapshot(OutputArchive output) throws IOException, InterruptedException {
+    output.writeLong(getTree().verifyDigest(), "digest");
+    super.serializeSnapshot(output);
+  }
+
+  @Override
+  public void deserializeSnapshot(InputArchive input) throws IOException {
+    long digest = input.readLong("digest");
+    super.deserializeSnapshot(input);
+    getTree().expectDigest(digest);
   }
 
   @Override

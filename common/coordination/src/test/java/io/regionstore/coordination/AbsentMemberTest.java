@@ -88,12 +88,10 @@ class AbsentMemberTest extends EnsembleFixture {
 
   @Test
   void admitsNoLostMemberThatStillHasItsData() throws IOException {
+    // Without a pin, only the declaration excludes member 1.
+    ensemble.setPinningEnabled(false);
     restartWithoutMemberOne();
     declareLost("member-1");
-    // With a timeout there is no pin, so only the declaration excludes member 1.
-    ensemble.stopMembers(0, 2);
-    ensemble.setSetting(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT, "600s");
-    ensemble.startMembers(0, 2);
     ensemble.waitUntilAllServe();
     ensemble.runUnguardedMember(1, () -> assertNotServing(1));
   }
@@ -101,8 +99,8 @@ class AbsentMemberTest extends EnsembleFixture {
   /** Otherwise a rollback of member 2 would restore the declaration, and end a later wait. */
   @Test
   void admitsALostMemberOnlyAfterBothPeersHaveStoredItsReturn() throws IOException {
-    // With a timeout there is no pin, which would exclude member 1 as well.
-    ensemble.setSetting(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT, "600s");
+    // A pin would exclude member 1 as well.
+    ensemble.setPinningEnabled(false);
     formEnsemble();
     ensemble.stopMembers(1);
     declareLost("member-1");
@@ -220,32 +218,6 @@ class AbsentMemberTest extends EnsembleFixture {
     assertDeclarationFails("member-2", ErrorCode.INVALID_ARGUMENT, "[member-1] must first rejoin");
     ensemble.stopMembers(0);
     assertDeclarationFails("member-2", ErrorCode.UNAVAILABLE, "no coordinator");
-  }
-
-  @Test
-  void servesAfterTheOptionalTimeout() {
-    ensemble.setSetting(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT, "500ms");
-    formEnsemble();
-    createRecord("/record");
-    ensemble.stopMembers(0, 1, 2);
-    ensemble.startMembers(0, 1);
-    assertRecordExists("/record");
-  }
-
-  @Test
-  void waitsPastTheOptionalTimeoutForTheOnlyMemberOfItsLastQuorum() throws IOException {
-    formEnsemble();
-    ensemble.stopMembers(0);
-    long lastKnownDiskEpoch = ensemble.readDiskEpochs(0).getKnownDiskEpochs(1);
-    ensemble.waitUntilStored(
-        2,
-        record ->
-            record.getServedDiskEpochsCount() > 0
-                && record.getServedDiskEpochs(1) > lastKnownDiskEpoch + 5);
-    saveDiskTwoAndCreateRecord();
-    ensemble.restoreDisk(2);
-    ensemble.setSetting(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT, "500ms");
-    assertMemberTwoSynchronizesBeforeVoting();
   }
 
   /** Member 1 is declared lost and runs on an empty disk, so only member 2 has "/record". */

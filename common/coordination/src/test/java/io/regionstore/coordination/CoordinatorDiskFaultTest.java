@@ -1,7 +1,6 @@
 package io.regionstore.coordination;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.regionstore.coordination.DiskHook.Operation;
@@ -15,11 +14,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.apache.zookeeper.KeeperException;
-import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.util.ZxidUtils;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -130,65 +126,6 @@ class CoordinatorDiskFaultTest extends EnsembleFixture {
 
     await().atMost(Duration.ofSeconds(60)).until(() -> Files.notExists(oldestSnapshot));
     assertRecovered("/later");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void retiresOnlyTheDivergedMember(boolean isLeader) throws KeeperException {
-    formEnsembleWithRecord();
-    int divergedIndex = (ensemble.findLeader() + (isLeader ? 0 : 1)) % 3;
-
-    ensemble.getTree(divergedIndex).deleteNode("/record", 0);
-
-    assertThat(ensemble.hasRecord(divergedIndex, "/record")).isTrue();
-    for (int index : List.of((divergedIndex + 1) % 3, (divergedIndex + 2) % 3)) {
-      assertThat(ensemble.hasRecord(index, "/record")).isTrue();
-      assertThat(ensemble.hasRetiredData(index)).isFalse();
-    }
-  }
-
-  /** No transaction precedes the empty member's start, so the follower has rejected nothing. */
-  @Test
-  void copiesNoDivergedTreeToEmptyMember() throws IOException, KeeperException {
-    formEnsembleWithRecord();
-    int leaderIndex = ensemble.findLeader();
-    int intactIndex = (leaderIndex + 1) % 3;
-    int emptyIndex = (leaderIndex + 2) % 3;
-    stopAndExclude(emptyIndex);
-    ensemble.wipeDisk(emptyIndex);
-    ensemble.getTree(leaderIndex).deleteNode("/record", 0);
-
-    ensemble.startMembers(emptyIndex);
-
-    assertNotServingFor(Duration.ofSeconds(5), emptyIndex);
-    ensemble.stopMembers(leaderIndex);
-    declareLost("member-" + leaderIndex);
-    assertThat(ensemble.hasRecord(emptyIndex, "/record")).isTrue();
-    assertThat(ensemble.hasRetiredData(intactIndex)).isFalse();
-  }
-
-  /** See journal/coordinator-serves-a-diverged-tree.md. */
-  @Test
-  @Tag("expected-failure")
-  void copiesNoDivergedTreeToLaggingMember() throws KeeperException {
-    formEnsembleWithRecord();
-    int leaderIndex = ensemble.findLeader();
-    int intactIndex = (leaderIndex + 1) % 3;
-    int laggingIndex = (leaderIndex + 2) % 3;
-    stopAndExclude(laggingIndex);
-    // A member that lacks more transactions than the leader caches receives a snapshot.
-    for (int index = 0; index <= ZKDatabase.DEFAULT_COMMIT_LOG_COUNT; index++) {
-      createRecord("/later-" + index);
-    }
-    ensemble.getTree(leaderIndex).deleteNode("/record", 0);
-
-    ensemble.startMembers(laggingIndex);
-    ensemble.waitUntilAllServe();
-    createRecord("/last");
-
-    boolean hasRecord = ensemble.hasRecord(intactIndex, "/record");
-    assertThatThrownBy(() -> assertThat(hasRecord).isTrue()).isInstanceOf(AssertionError.class);
-    assertThat(ensemble.hasRetiredData(intactIndex)).isTrue();
   }
 
   @Test

@@ -79,17 +79,15 @@ class CoordinatorTest extends EnsembleFixture {
     saveDiskTwoAndCreateRecord();
     ensemble.restoreZooKeeperData(2);
 
-    // Member 1 confirms the disk epoch of member 2, and stops before the election.
-    // Setting a timeout releases the pins, with which these two would serve at once.
-    ensemble.setSetting(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT, "600s");
-    ensemble.startMembers(1, 2);
-    assertNotServing(1, 2);
-    ensemble.stopMembers(1);
-    ensemble.setSetting(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT, "500ms");
-    ensemble.startMembers(0);
-    assertNotServing(0, 2);
-
+    // Member 1 confirms the others' disks, but its busy client port keeps it out of the election.
     ensemble.startMembers(1);
+    int clientPort = ensemble.getAddresses().get(1).port();
+    try (var _ = new ServerSocket(clientPort, 0, InetAddress.getLoopbackAddress())) {
+      ensemble.startMembers(0, 2);
+      ensemble.waitUntilUnready(2, "it is in no quorum");
+      assertNotServingFor(Duration.ofSeconds(5), 0, 2);
+    }
+
     ensemble.waitUntilAllServe();
     assertRecordExists("/record");
   }
@@ -150,8 +148,8 @@ class CoordinatorTest extends EnsembleFixture {
   /** The old process runs without its guard, as it does when its network returns. */
   @Test
   void admitsNoReplacedProcessAfterMove() throws IOException {
-    // With a timeout there is no pin, which would exclude the index of both processes.
-    ensemble.setSetting(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT, "600s");
+    // A pin would exclude the index of both processes.
+    ensemble.setPinningEnabled(false);
     formEnsemble();
     ensemble.stopMembers(2);
     ensemble.saveDisk(2);

@@ -1,11 +1,17 @@
 package io.regionstore.coordination;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.regionstore.coordination.CoordinatorMessages.DiskEpochRecord;
+import io.regionstore.coordination.CoordinatorMessages.LogPosition;
+import io.regionstore.coordination.CoordinatorMessages.MemberStatus;
+import io.regionstore.coordination.CoordinatorMessages.PinRecord;
 import io.regionstore.rpc.Address;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -34,8 +40,8 @@ class DuplicateMemberTest extends EnsembleFixture {
 
   @BeforeEach
   void saveAndStopMemberTwo() throws IOException {
-    // With a timeout there is no pin, which would exclude the index of both processes.
-    ensemble.setSetting(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT, "600s");
+    // A pin would exclude the index of both processes.
+    ensemble.setPinningEnabled(false);
     formEnsemble();
     createRecord("/record");
     ensemble.stopMembers(2);
@@ -55,11 +61,13 @@ class DuplicateMemberTest extends EnsembleFixture {
   /** With the replacement's log and the highest server id, the old process wins the election. */
   @Test
   void followsNoReplacedProcess() throws IOException {
+    long oldIncarnation = ensemble.readDiskEpochs(2).getIncarnation();
     replaceDiskTwo();
     ensemble.stopMembers(1);
     createRecord("/later");
     ensemble.stopMembers(2);
-    ensemble.updateDiskEpochs(2, record -> record.clearIncarnation().clearKnownIncarnations());
+    ensemble.updateDiskEpochs(
+        2, record -> record.setIncarnation(oldIncarnation).putKnownIncarnations(2, oldIncarnation));
 
     ensemble.runUnguardedMember(2, () -> assertNotServingFor(OBSERVATION_PERIOD, 0, 2));
   }
@@ -70,13 +78,14 @@ class DuplicateMemberTest extends EnsembleFixture {
     ensemble.startMembers(2);
     ensemble.waitUntilAllServe();
     ensemble.stopMembers(1);
+    long oldIncarnation = ensemble.readDiskEpochs(1).getIncarnation();
     ensemble.wipeDisk(1);
     ensemble.startMembers(1);
     ensemble.waitUntilAllServe();
     ensemble.stopMembers(1);
     createRecord("/later");
     ensemble.stopMembers(2);
-    ensemble.updateDiskEpochs(2, DiskEpochRecord.Builder::clearKnownIncarnations);
+    ensemble.updateDiskEpochs(2, record -> record.putKnownIncarnations(1, oldIncarnation));
 
     ensemble.runUnguardedMember(2, () -> assertNotServingFor(OBSERVATION_PERIOD, 0, 2));
 
@@ -126,12 +135,14 @@ class DuplicateMemberTest extends EnsembleFixture {
   @Test
   void admitsNoFollowerWhileReplacedProcessIsConnected() throws IOException {
     saveAndStopMemberTwoOfFive();
+    long oldIncarnation = ensemble.readDiskEpochs(2).getIncarnation();
 
     runWithConnectedPredecessor(
         () -> {
           int leaderIndex = ensemble.findLeader();
           int followerIndex = leaderIndex == 0 ? 1 : 0;
-          ensemble.waitUntilStored(leaderIndex, record -> record.containsKnownIncarnations(2));
+          ensemble.waitUntilStored(
+              leaderIndex, record -> record.getKnownIncarnationsOrThrow(2) > oldIncarnation);
           ensemble.stopMembers(followerIndex);
           ensemble.startMembers(followerIndex);
           assertNotServingFor(OBSERVATION_PERIOD, followerIndex);
@@ -161,7 +172,8 @@ class DuplicateMemberTest extends EnsembleFixture {
     ensemble.startMembers(2);
     ensemble.waitUntilAllServe();
     ensemble.stopMembers(0);
-    ensemble.updateDiskEpochs(0, record -> record.putKnownIncarnations(2, 1L << Integer.SIZE));
+    long laterIncarnation = ensemble.readDiskEpochs(2).getIncarnation() + 1;
+    ensemble.updateDiskEpochs(0, record -> record.putKnownIncarnations(2, laterIncarnation));
 
     ensemble.startMembers(0);
 
@@ -205,21 +217,63 @@ class DuplicateMemberTest extends EnsembleFixture {
     assertRecovered("/record");
   }
 
-  /** See journal/replaced-coordinator-votes-beside-its-replacement.md. */
   @Test
-  @Tag("expected-failure")
   void admitsNoProcessWhoseDirectoryCopyHasJoined() throws IOException {
     ensemble.startMembers(2);
+    assertRecovered("/record");
+    ensemble.stopMembers(2);
     ensemble.waitUntilAllServe();
+
+    ensemble.runSavedMember(2, () -> assertNotServingFor(OBSERVATION_PERIOD, 2));
+  }
+
+  @Test
+  void admitsNoProcessWhoseDirectoryCopyHasJoinedPinnedQuorum() throws IOException {
+    pinQuorumWithoutMemberOne();
+    ensemble.stopMembers(2);
+    ensemble.saveDisk(2);
+    ensemble.startMembers(2);
+    createRecord("/later");
     ensemble.stopMembers(2);
 
-    ensemble.runSavedMember(
-        2,
+    ensemble.runSavedMember(2, () -> assertNotServingFor(OBSERVATION_PERIOD, 0, 2));
+  }
+
+  /** Member 1 confirms the disk without a write, and would form a quorum with the original. */
+  @Test
+  void startsCopyOnlyAfterBothPeersHaveStoredItsIncarnation() throws IOException {
+    ensemble.stopMembers(1);
+    MemberStatus.Builder status = describeStoppedMember(1);
+    long oldIncarnation = ensemble.readDiskEpochs(2).getIncarnation();
+
+    ensemble.runStatusResponder(
+        1,
+        request ->
+            request.getMemberIndex() == 2 && request.getIncarnation() == oldIncarnation
+                ? completedFuture(status.build())
+                : Futures.fail(ErrorCode.UNAVAILABLE, "injected partition"),
         () -> {
-          await().atMost(TIMEOUT).until(() -> ensemble.isServing(2));
-          assertThatThrownBy(() -> assertThat(ensemble.isServing(2)).isFalse())
-              .isInstanceOf(AssertionError.class);
+          ensemble.startMembers(2);
+          ensemble.waitUntilStored(2, record -> record.getIncarnation() > oldIncarnation);
+          assertNotServingFor(OBSERVATION_PERIOD, 0, 2);
         });
+
+    ensemble.startMembers(1);
+    assertRecovered("/record");
+  }
+
+  /** The copy has passed its check before the original stored the pin. */
+  @Test
+  void admittedCopyWithoutPinIsOlderThanPinnedOriginal() throws IOException {
+    DiskEpochRecord copiedRecord = ensemble.readDiskEpochs(2);
+    PinRecord pin = PinRecord.newBuilder().putExcludedDiskEpochs(1, 1).build();
+
+    ensemble.updateDiskEpochFile(2, DiskEpochFile::admitDisk);
+    long copyDiskEpoch = ensemble.readDiskEpochs(2).getDiskEpoch();
+    ensemble.updateDiskEpochs(2, _ -> copiedRecord.toBuilder());
+    ensemble.updateDiskEpochFile(2, file -> file.storePin(pin));
+
+    assertThat(ensemble.readDiskEpochs(2).getDiskEpoch()).isGreaterThan(copyDiskEpoch);
   }
 
   /** See journal/replaced-coordinator-votes-beside-its-replacement.md. */
@@ -228,7 +282,8 @@ class DuplicateMemberTest extends EnsembleFixture {
   void keepsReplacementAfterReturnOfPeerWithLostRenewal() throws IOException {
     saveAndStopMemberTwoOfFive();
     ensemble.stopMembers(0);
-    long maxFirstIncarnation = (2L << Integer.SIZE) - 1;
+    long startCount = ensemble.readDiskEpochs(2).getIncarnation() >>> Integer.SIZE;
+    long maxFirstIncarnation = ((startCount + 2) << Integer.SIZE) - 1;
     ensemble.updateDiskEpochs(0, record -> record.putKnownIncarnations(2, maxFirstIncarnation));
     replaceDiskTwo();
 
@@ -237,6 +292,24 @@ class DuplicateMemberTest extends EnsembleFixture {
     ensemble.waitUntilUnready(2, "another process with its address has replaced it");
     assertThatThrownBy(() -> assertThat(ensemble.isServing(2)).isTrue())
         .isInstanceOf(AssertionError.class);
+  }
+
+  private void pinQuorumWithoutMemberOne() throws IOException {
+    ensemble.restoreDisk(2);
+    ensemble.stopMembers(0);
+    ensemble.setPinningEnabled(true);
+    ensemble.startMembers(0, 2);
+    ensemble.waitUntilAllServe();
+    stopAndExclude(1);
+  }
+
+  private MemberStatus.Builder describeStoppedMember(int index) throws IOException {
+    DiskEpochRecord record = ensemble.readDiskEpochs(index);
+    return MemberStatus.newBuilder()
+        .setMemberIndex(index)
+        .setIdentity(record.getIdentity())
+        .addAllKnownDiskEpochs(record.getKnownDiskEpochsList())
+        .setLogPosition(LogPosition.getDefaultInstance());
   }
 
   private void saveAndStopMemberTwoOfFive() throws IOException {
@@ -291,7 +364,7 @@ class DuplicateMemberTest extends EnsembleFixture {
     var output = BinaryOutputArchive.getArchive(socket.getOutputStream());
     var input = BinaryInputArchive.getArchive(socket.getInputStream());
     output.writeInt(2, "followerIndex");
-    output.writeLong(0, "followerIncarnation");
+    output.writeLong(ensemble.readDiskEpochs(2).getIncarnation(), "followerIncarnation");
     output.writeLong(0, "minLeaderIncarnation");
     for (int index = 0; index < 5; index++) {
       output.writeLong(0, "knownIncarnation");

@@ -80,10 +80,9 @@ class QuorumPinTest extends EnsembleFixture {
   @Test
   void waitsIfOnlyOneMemberHasThePin() {
     ensemble.startMembers(1, 2);
-    // A member with a timeout stores no pin.
-    ensemble.setSetting(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT, "600s");
+    ensemble.setPinningEnabled(false);
     ensemble.startMembers(0);
-    ensemble.setSetting(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT, "off");
+    ensemble.setPinningEnabled(true);
     ensemble.waitUntilAllServe();
     ensemble.stopMembers(1);
     ensemble.waitUntilStored(2, DiskEpochRecord::hasPin);
@@ -118,12 +117,14 @@ class QuorumPinTest extends EnsembleFixture {
   }
 
   @Test
-  void keepsThePinUntilTheAbsentPinnedPeerIsDeclaredLost() {
+  void keepsThePinUntilTheAbsentPinnedPeerIsDeclaredLost() throws IOException {
     formEnsemble();
     stopAndExclude(0);
     ensemble.stopMembers(2);
-    // With the timeout, member 0 publishes a new disk epoch, as it would after a pause.
-    ensemble.setSetting(CoordinatorSettings.ABSENT_MEMBER_TIMEOUT, "100ms");
+    // Member 0 publishes a new disk epoch, as it would after a pause.
+    long nextDiskEpoch = ensemble.readDiskEpochs(0).getDiskEpoch() + 1;
+    ensemble.updateDiskEpochs(
+        0, record -> record.setDiskEpoch(nextDiskEpoch).setKnownDiskEpochs(0, nextDiskEpoch));
     ensemble.startMembers(0);
     ensemble.waitUntilAwaiting(1, "member-2");
     assertNotServing(0, 1);

@@ -47,8 +47,8 @@ class SnapshotAwareTreeTest {
 
   @Test
   void reportsOnlyADivergence() throws IOException {
-    var mismatchZxids = new ArrayList<Long>();
-    var follower = new SnapshotAwareTree(mismatch -> mismatchZxids.add(mismatch.getZxid()));
+    var mismatches = new ArrayList<IOException>();
+    var follower = new SnapshotAwareTree(mismatches::add);
     assertThat(replayOverSnapshot(follower)).containsOnly(true);
     follower.finishReplay();
 
@@ -57,7 +57,7 @@ class SnapshotAwareTreeTest {
     Transaction transaction = commitCreate(6);
     assertThatThrownBy(() -> applyAndCompare(follower, transaction))
         .hasCauseInstanceOf(DigestMismatchException.class);
-    assertThat(mismatchZxids).containsExactly(6L);
+    assertThat(mismatches).singleElement().asString().endsWith("zxid=0x6");
   }
 
   @Test

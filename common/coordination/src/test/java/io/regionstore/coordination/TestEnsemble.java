@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.regionstore.coordination.CoordinatorMessages.DiskEpochRecord;
+import io.regionstore.coordination.CoordinatorMessages.MemberStatus;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.LocalPorts;
 import io.regionstore.rpc.NettyRuntime;
@@ -48,6 +49,7 @@ final class TestEnsemble implements AutoCloseable {
   private final NettyRuntime clientRuntime = NettyRuntime.create("client", 1, 1);
   private ZooKeeperStore store;
   private Settings settings;
+  private boolean isPinningEnabled = true;
 
   TestEnsemble(Path directory, int memberCount) {
     this.directory = directory;
@@ -75,6 +77,11 @@ final class TestEnsemble implements AutoCloseable {
   /** Applies to the members that start afterwards. */
   void setSetting(Setting<?> setting, String text) {
     settings = settings.withValue(setting, text);
+  }
+
+  /** Applies to the members that start afterwards. */
+  void setPinningEnabled(boolean isEnabled) {
+    isPinningEnabled = isEnabled;
   }
 
   /** Applies to the members that start afterwards. */
@@ -124,6 +131,9 @@ final class TestEnsemble implements AutoCloseable {
                   diskHooksByIndex
                       .getOrDefault(index, DiskHook.NONE)
                       .interceptOperation(operation));
+      if (!isPinningEnabled) {
+        coordinator.disablePinning();
+      }
       membersByIndex.put(index, new Member(runtime, coordinator));
       runtime.listen(new Ensemble(addresses, index).getTransportAddress(index));
       runOnLoop(environment, () -> startAction.apply(coordinator));
@@ -146,13 +156,40 @@ final class TestEnsemble implements AutoCloseable {
     runZooKeeper(index, getSavedDirectory(index), action);
   }
 
+  /** Runs {@code action} while {@code handler} responds to the stopped member's exchanges. */
+  void runStatusResponder(
+      int index, Function<MemberStatus, CompletableFuture<MemberStatus>> handler, Runnable action) {
+    try (NettyRuntime runtime = NettyRuntime.create(getName(index), 1, 1)) {
+      runtime.getTransport().serve(PeerExchange.EXCHANGE_STATUS, handler);
+      runtime.listen(new Ensemble(addresses, index).getTransportAddress(index));
+      action.run();
+    }
+    waitUntilPortsAreFree(index);
+  }
+
+  /** Applies {@code update} to the file of a stopped member. */
+  void updateDiskEpochFile(int index, Function<DiskEpochFile, CompletableFuture<Void>> update)
+      throws IOException {
+    DiskEpochFile file =
+        DiskEpochFile.open(
+            getClientEnvironment(),
+            getDirectory(index),
+            new Ensemble(addresses, index),
+            getName(index),
+            createMonitor(getDirectory(index)),
+            () -> 0L,
+            /* isDataExpendable= */ false);
+    runOnLoop(getClientEnvironment(), () -> update.apply(file));
+  }
+
+  private static DiskMonitor createMonitor(Path dataDirectory) throws IOException {
+    return new DiskMonitor(DirectoryIdentity.readIdentity(dataDirectory), DiskHook.NONE, TIMEOUT);
+  }
+
   private void runZooKeeper(int index, Path dataDirectory, Runnable action) throws IOException {
     var zooKeeper =
         new EmbeddedZooKeeper(
-            settings,
-            new Ensemble(addresses, index),
-            dataDirectory,
-            new DiskMonitor(DirectoryIdentity.readIdentity(dataDirectory), DiskHook.NONE, TIMEOUT));
+            settings, new Ensemble(addresses, index), dataDirectory, createMonitor(dataDirectory));
     DiskEpochRecord record = readDiskEpochs(dataDirectory);
     assertThat(zooKeeper.start(record, new IncarnationFence(() -> record), _ -> true, _ -> false))
         .isTrue();

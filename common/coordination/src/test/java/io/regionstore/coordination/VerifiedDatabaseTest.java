@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.coordination.DiskHook.Operation;
 import io.regionstore.runtime.DirectoryIdentity;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +17,10 @@ import java.util.List;
 import java.util.Random;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
+import org.apache.jute.BinaryInputArchive;
+import org.apache.jute.BinaryOutputArchive;
 import org.apache.jute.Record;
+import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooDefs.OpCode;
 import org.apache.zookeeper.server.DataNode;
@@ -163,10 +168,47 @@ class VerifiedDatabaseTest {
     proposeCreation("/only-on-leader");
 
     assertThatThrownBy(() -> database.append(proposeCreation("/next")))
-        .isInstanceOf(DigestMismatchException.class);
+        .isInstanceOf(DivergenceException.class);
 
     restartDatabase();
     assertThat(listNames()).containsExactly("shared");
+  }
+
+  /** A flipped bit in a value does not change the sender's incremental digest. */
+  @Test
+  void savesNoReceivedSnapshotWithCorruptValue() throws IOException, InterruptedException {
+    commitCreation("/record");
+    database.getNode("/record").getData()[0] ^= 1;
+    var snapshot = new ByteArrayOutputStream();
+    database.serializeSnapshot(BinaryOutputArchive.getArchive(snapshot));
+
+    database.deserializeSnapshot(
+        BinaryInputArchive.getArchive(new ByteArrayInputStream(snapshot.toByteArray())));
+
+    assertThatThrownBy(this::saveSnapshot).hasCauseInstanceOf(DigestMismatchException.class);
+    restartDatabase();
+    assertThat(database.getNode("/record").getData()).containsExactly(0);
+  }
+
+  @Test
+  void sendsNoSnapshotOfTreeThatChangedWithoutTransaction() throws IOException, KeeperException {
+    commitCreation("/record");
+    database.getTree().deleteNode("/record", 0);
+    var output = BinaryOutputArchive.getArchive(new ByteArrayOutputStream());
+
+    assertThatThrownBy(() -> database.serializeSnapshot(output))
+        .hasCauseInstanceOf(DigestMismatchException.class);
+    assertThat(files.findFailure()).isPresent();
+  }
+
+  @Test
+  void savesNoSnapshotOfTreeThatChangedWithoutTransaction() throws IOException, KeeperException {
+    commitCreation("/record");
+    database.getTree().deleteNode("/record", 0);
+
+    assertThatThrownBy(this::saveSnapshot).hasCauseInstanceOf(DigestMismatchException.class);
+    restartDatabase();
+    assertThat(listNames()).containsExactly("record");
   }
 
   @Test

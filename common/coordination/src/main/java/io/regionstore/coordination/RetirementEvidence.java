@@ -1,6 +1,5 @@
 package io.regionstore.coordination;
 
-import io.regionstore.coordination.CoordinatorMessages.DigestRejection;
 import io.regionstore.coordination.CoordinatorMessages.LogPosition;
 import io.regionstore.coordination.CoordinatorMessages.MemberStatus;
 import io.regionstore.coordination.CoordinatorMessages.TreeState;
@@ -11,13 +10,10 @@ import java.util.OptionalLong;
 import java.util.function.Predicate;
 
 /**
- * Decides whether this member must replace data that it can load.
- *
- * <p>A digest mismatch shows only that a follower and its leader differ. The one to retire its data
- * is the one that a majority of the ensemble contradicts. Without such a majority both keep their
- * data, and commit nothing together. Confined to the event loop.
+ * Decides when this member's epoch file is corrupt, and when the others' data may replace its own.
+ * Confined to the event loop.
  */
-final class DivergenceEvidence {
+final class RetirementEvidence {
   /** After this time, no peer's status is from before the last election. */
   private static final Duration EPOCH_CONFLICT_TIMEOUT = PeerExchange.CALL_TIMEOUT.multipliedBy(3);
 
@@ -30,7 +26,7 @@ final class DivergenceEvidence {
   /** The highest verified zxid when {@link #isTreeConfirmedByMajority} first found a quorum. */
   private OptionalLong baselineZxid = OptionalLong.empty();
 
-  DivergenceEvidence(Ensemble ensemble, EmbeddedZooKeeper zooKeeper, PeerExchange peers) {
+  RetirementEvidence(Ensemble ensemble, EmbeddedZooKeeper zooKeeper, PeerExchange peers) {
     this.ensemble = ensemble;
     this.zooKeeper = zooKeeper;
     this.peers = peers;
@@ -42,13 +38,7 @@ final class DivergenceEvidence {
       return Optional.of(
           "acceptedEpoch=%d is above the epoch of the quorum".formatted(lastAcceptedEpoch));
     }
-    if (isReportedByMajority(this::rejectsOwnProposal)) {
-      return Optional.of("a majority has rejected the digest of this member's tree");
-    }
-    return zooKeeper
-        .findRejection()
-        .filter(this::isLoggedByMajority)
-        .map(_ -> "a majority has logged a transaction whose digest this member's tree lacks");
+    return Optional.empty();
   }
 
   /**
@@ -92,22 +82,6 @@ final class DivergenceEvidence {
     lastAcceptedEpoch = acceptedEpoch;
     epochConflictDuration = hasConflict ? epochConflictDuration.plus(stepInterval) : Duration.ZERO;
     return epochConflictDuration.compareTo(EPOCH_CONFLICT_TIMEOUT) > 0;
-  }
-
-  private boolean rejectsOwnProposal(MemberStatus status) {
-    return status.hasRejection()
-        && status.getRejection().getLeaderIndex() == ensemble.ownIndex()
-        && zooKeeper
-            .findLogPosition()
-            .filter(position -> position.getZxid() >= status.getRejection().getZxid())
-            .isPresent();
-  }
-
-  private boolean isLoggedByMajority(DigestRejection rejection) {
-    return isServedByMajority(
-        position ->
-            position.getEpoch() == rejection.getEpoch()
-                && position.getZxid() >= rejection.getZxid());
   }
 
   private boolean isServedByMajority(Predicate<LogPosition> condition) {

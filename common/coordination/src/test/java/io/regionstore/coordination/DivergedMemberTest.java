@@ -1,0 +1,133 @@
+package io.regionstore.coordination;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.commons.io.file.PathUtils;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZooDefs.OpCode;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.txn.DeleteTxn;
+import org.apache.zookeeper.txn.TxnHeader;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A tree that lacks a record, in memory or on disk, replaces no data that verifies. */
+class DivergedMemberTest extends EnsembleFixture {
+  private static final String DIVERGED_REASON = "differ from the leader's";
+
+  @BeforeEach
+  void formEnsembleWithRecord() {
+    // An election that a busy machine causes would change the leader.
+    ensemble.setSetting(CoordinatorSettings.FAILURE_TIMEOUT, "5s");
+    formEnsemble();
+    createRecord("/record");
+    assertRecovered("/record");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reloadsCorruptTreeFromOwnDisk(boolean isLeader) throws KeeperException {
+    int divergedIndex = (ensemble.findLeader() + (isLeader ? 0 : 1)) % 3;
+
+    ensemble.getTree(divergedIndex).deleteNode("/record", 0);
+
+    assertThat(ensemble.hasRecord(divergedIndex, "/record")).isTrue();
+    assertRecovered("/record");
+  }
+
+  /** No transaction precedes the member's start, so no digest has been compared. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void copiesNoCorruptTreeToEmptyOrLaggingMember(boolean isEmpty)
+      throws IOException, KeeperException {
+    int leaderIndex = ensemble.findLeader();
+    int joiningIndex = (leaderIndex + 2) % 3;
+    stopAndExclude(joiningIndex);
+    exceedProposalCache();
+    if (isEmpty) {
+      ensemble.wipeDisk(joiningIndex);
+    }
+    ensemble.getTree(leaderIndex).deleteNode("/record", 0);
+
+    ensemble.startMembers(joiningIndex);
+    ensemble.waitUntilAllServe();
+    createRecord("/last");
+
+    assertRecovered("/record");
+  }
+
+  @Test
+  void replacesDivergedDiskOnlyWithEmptyDirectory() throws IOException {
+    ensemble.stopMembers(2);
+    removeRecordFromDisk(2);
+    createRecord("/later");
+
+    ensemble.startMembers(2);
+
+    ensemble.waitUntilUnready(2, DIVERGED_REASON);
+    ensemble.stopMembers(0, 1);
+    ensemble.startMembers(0, 1);
+    assertRecordExists("/record");
+    assertThat(ensemble.hasRetiredData(2)).isFalse();
+    ensemble.stopMembers(2);
+    ensemble.wipeDisk(2);
+    ensemble.startMembers(2);
+    assertRecovered("/record");
+  }
+
+  @Test
+  void keepsIntactDataAgainstDivergedMajority() throws IOException {
+    ensemble.stopMembers(1, 2, 0);
+    // With equal logs, member 2 is elected.
+    for (int index = 1; index < 3; index++) {
+      PathUtils.deleteDirectory(getZooKeeperDirectory(index));
+      PathUtils.copyDirectory(getZooKeeperDirectory(0), getZooKeeperDirectory(index));
+      removeRecordFromDisk(index);
+    }
+    ensemble.startMembers(0, 1, 2);
+    ensemble.waitUntilAllServe();
+    createRecord("/last");
+    ensemble.waitUntilUnready(0, DIVERGED_REASON);
+    ensemble.stopMembers(0);
+    exceedProposalCache();
+    ensemble.startMembers(0);
+    ensemble.waitUntilUnready(0, DIVERGED_REASON);
+
+    ensemble.stopMembers(1, 2);
+    Files.delete(ensemble.getDirectory(0).resolve("zookeeper/diverged"));
+    declareLost("member-2");
+    ensemble.wipeDisk(1);
+    ensemble.startMembers(1);
+    ensemble.waitUntilAllServe();
+    ensemble.startMembers(2);
+
+    assertRecovered("/record", 2);
+  }
+
+  /** A member that lacks more transactions than the leader caches receives a snapshot. */
+  private void exceedProposalCache() {
+    for (int index = 0; index <= ZKDatabase.DEFAULT_COMMIT_LOG_COUNT; index++) {
+      createRecord("/later-" + index);
+    }
+  }
+
+  /** Writes a snapshot with a matching digest at the end of the log, as release 0.2.0 could. */
+  private void removeRecordFromDisk(int index) throws IOException {
+    File directory = ensemble.getDirectory(index).resolve("zookeeper").toFile();
+    var files = new FileTxnSnapLog(directory, directory);
+    var tree = new DataTree();
+    var sessions = new ConcurrentHashMap<Long, Integer>();
+    long lastZxid = files.restore(tree, sessions, (_, _, _) -> {});
+    tree.processTxn(new TxnHeader(0, 0, lastZxid, 0, OpCode.delete), new DeleteTxn("/record"));
+    files.save(tree, sessions, /* syncSnap= */ true);
+    files.close();
+  }
+}
