@@ -32,3 +32,6 @@ and [ends the wait](../docs/guarantees.md#waiting-for-an-absent-process) by star
 
 `AbsentFileServerTest#servesWithin30SecondsOfPowerLossWithoutAbsentServer` is the first history, and an expected failure.
 `#keepsWritesAcrossUndetectedRollbackBesideAbsentServer` is the second.
+
+Release 0.4.0 removed the optional `coordinator.absent-member-timeout` and `file-service.lost-replica-timeout`. Each turned one rolled-back disk into a silent loss, and the first also disabled pins.
+A script that runs `node declare-lost` has the same effect, and leaves a record that the returning disk respects.

@@ -87,3 +87,5 @@ With the current directories and the override, no master became active. If the t
 A recovery cannot ask the servers with evidence instead: the old catalog need not list them, and they may be down.
 
 A rollback of all coordinators is outside the fault model, but its detection is promised, so this is a known issue: `CoordinatorRollbackTest.detectsCopyAfterWhichAllServersOfItsSegmentsWereDown`.
+
+Since 0.4.0, [a server with evidence halts the whole cluster](older-coordinators-halt-the-cluster.md), and that test passes.

@@ -1,7 +1,6 @@
 package io.regionstore.runtime;
 
 import java.time.Duration;
-import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -48,16 +47,6 @@ public record Setting<T>(
   /** Returns a setting whose value is a duration, such as {@code 250ms}. */
   public static Setting<Duration> ofDuration(String key, String defaultText, String description) {
     return new Setting<>(key, defaultText, description, Units::parseDuration);
-  }
-
-  /** Returns a setting whose value is a duration, or empty for the text {@code off}. */
-  public static Setting<Optional<Duration>> ofOptionalDuration(
-      String key, String defaultText, String description) {
-    return new Setting<>(
-        key,
-        defaultText,
-        description,
-        text -> text.equals("off") ? Optional.empty() : Optional.of(Units.parseDuration(text)));
   }
 
   public static Setting<Boolean> ofBoolean(String key, String defaultText, String description) {

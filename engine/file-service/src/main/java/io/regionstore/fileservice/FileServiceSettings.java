@@ -81,21 +81,6 @@ public final class FileServiceSettings {
           "The length of a round in which the master moves replicas to emptier disks and into copysets: at least 1s, or `off`. A file moves only after it has existed that long.",
           FileServiceSettings::parseRebalanceInterval);
 
-  /**
-   * Gains service without an operator when a file server and a log's writer fail together, the file
-   * server never returns, and another replica has restarted. It is off because a rollback of the
-   * restarted replica's disk then loses acknowledged writes undetected. Turn it on only where no
-   * disk is ever restored from a copy or ignores fsync, or where availability matters more than
-   * those writes. See journal/absent-replicas.md.
-   */
-  public static final Setting<Optional<Duration>> LOST_REPLICA_TIMEOUT =
-      Setting.ofOptionalDuration(
-          "file-service.lost-replica-timeout",
-          "off",
-          "How long recovery waits for an absent replica, if another has restarted, before it"
-              + " counts that replica's disk as lost. With any duration, a disk rollback can lose"
-              + " acknowledged writes.");
-
   public static final List<Setting<?>> ALL =
       List.of(
           FAILURE_DOMAIN,
@@ -110,8 +95,7 @@ public final class FileServiceSettings {
           SCRUB_PERIOD,
           MIN_REPLICA_RATE,
           REPAIR_DELAY,
-          REBALANCE_INTERVAL,
-          LOST_REPLICA_TIMEOUT);
+          REBALANCE_INTERVAL);
 
   private FileServiceSettings() {}
 

@@ -14,6 +14,7 @@ import io.regionstore.security.SecuritySettings;
 import io.regionstore.storage.StorageSettings;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Every setting of every module. All roles accept all keys, so that they can share a template. */
@@ -31,6 +32,9 @@ public final class SettingCatalog {
           new Section("Regions", RegionSettings.ALL),
           new Section("Master", MasterSettings.ALL),
           new Section("Gateway", GatewaySettings.ALL));
+
+  private static final Set<String> REMOVED_TIMEOUT_KEYS =
+      Set.of("coordinator.absent-member-timeout", "file-service.lost-replica-timeout");
 
   private static final String REFERENCE_INTRODUCTION =
       """
@@ -71,6 +75,12 @@ public final class SettingCatalog {
   }
 
   private static Setting<?> findSetting(String key, String value) {
+    StoreException.checkArgument(
+        !REMOVED_TIMEOUT_KEYS.contains(key),
+        ("the setting %1$s was removed in 0.4.0, because a timeout could lose acknowledged writes."
+                + " Delete it from the configuration, or pass '--set %1$s=' to 'cluster start'."
+                + " To end a wait for a lost disk, run 'regionstore node declare-lost NAME --yes'")
+            .formatted(key));
     Setting<?> nearestSetting =
         SECTIONS.stream()
             .flatMap(section -> section.settings().stream())

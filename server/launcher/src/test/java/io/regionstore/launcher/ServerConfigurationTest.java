@@ -42,6 +42,14 @@ class ServerConfigurationTest {
   }
 
   @Test
+  void namesUpgradeStepForRemovedTimeouts() {
+    assertThatThrownBy(() -> load(Role.MASTER, "coordinator.absent-member-timeout=off"))
+        .hasMessageContainingAll("absent-member-timeout was removed", "Delete it", "declare-lost");
+    assertThatThrownBy(() -> load(Role.MASTER, "file-service.lost-replica-timeout=15s"))
+        .hasMessageContainingAll("lost-replica-timeout was removed", "Delete it", "declare-lost");
+  }
+
+  @Test
   void rejectsInvalidValueOfAnotherRole() {
     assertThatThrownBy(() -> load(Role.MASTER, "server.disk-threads=many"))
         .hasMessageContainingAll("server.disk-threads=many", "a positive integer");

@@ -51,6 +51,10 @@ public final class Catalog {
     return new CatalogVersions(store);
   }
 
+  public HaltRecords getHalts() {
+    return new HaltRecords(store);
+  }
+
   /** Returns the cluster's id, which is {@code proposedId} if it had none. */
   public CompletableFuture<Long> establishClusterId(long proposedId) {
     return store

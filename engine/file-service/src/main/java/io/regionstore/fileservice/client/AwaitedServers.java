@@ -32,11 +32,7 @@ final class AwaitedServers {
   private record Wait(
       Set<String> serverNames, boolean isForEarlierDisks, long startNanos, long lastAttemptNanos) {}
 
-  /** When a seal first waited for a server whose last published disk epoch is {@code diskEpoch}. */
-  private record Absence(long diskEpoch, long startNanos) {}
-
   private final EventLoop loop;
-  private final Map<String, Absence> absencesByServerName = new HashMap<>();
   private final Map<Long, Wait> waitsByFileId = new HashMap<>();
   private final Map<String, Long> lastWarningNanosByServerName = new HashMap<>();
 
@@ -99,20 +95,6 @@ final class AwaitedServers {
             .filter(server -> areAllLost || !server.isDeclaredLost())
             .map(RemoteServer::getName)
             .collect(Collectors.toCollection(TreeSet::new)));
-  }
-
-  /**
-   * Returns the time since the first call with this {@code serverName} and {@code diskEpoch}. All
-   * files share it, so that the timeouts of successive seals do not add up.
-   */
-  Duration measureAbsence(String serverName, long diskEpoch) {
-    long nowNanos = loop.getMonotonicNanos();
-    Absence absence = absencesByServerName.get(serverName);
-    if (absence == null || absence.diskEpoch() != diskEpoch) {
-      absence = new Absence(diskEpoch, nowNanos);
-      absencesByServerName.put(serverName, absence);
-    }
-    return Duration.ofNanos(nowNanos - absence.startNanos());
   }
 
   void endWait(long fileId) {

@@ -38,7 +38,7 @@ record CatalogEpochCheck(Catalog catalog) {
 
   /**
    * Returns the recorded catalog versions by server name. Fails with {@code UNAVAILABLE} if the
-   * catalog is older than one of {@code statuses}.
+   * catalog is older than one of {@code statuses}, or any file server has halted the cluster.
    */
   CompletableFuture<Map<String, Integer>> checkStatuses(List<ServerStatus> statuses) {
     List<String> names = statuses.stream().map(ServerStatus::getServerName).toList();
@@ -56,7 +56,8 @@ record CatalogEpochCheck(Catalog catalog) {
                 versionsByServerName.put(names.get(index), versions.get(index));
               }
               return versionsByServerName;
-            });
+            })
+        .thenCombine(catalog.getHalts().checkNotHalted(), (versions, _) -> versions);
   }
 
   /** Runs {@link #checkServers}, and then {@link #storeNextVersions}. */

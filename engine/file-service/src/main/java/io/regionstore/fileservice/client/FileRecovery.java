@@ -2,10 +2,8 @@ package io.regionstore.fileservice.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.FileService.FileKind;
-import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.UnknownLengthException;
 import io.regionstore.fileservice.catalog.Catalog;
 import io.regionstore.fileservice.catalog.FileRecords;
@@ -16,7 +14,6 @@ import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.fileservice.wire.FileRequest;
 import io.regionstore.fileservice.wire.NoContent;
 import io.regionstore.fileservice.wire.ReplicaLocation;
-import io.regionstore.fileservice.wire.ServerRecord;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Failpoint;
@@ -25,7 +22,6 @@ import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
@@ -52,20 +48,18 @@ final class FileRecovery {
   private final ServerDirectory directory;
   private final AwaitedServers awaitedServers;
   private final long fileId;
-  private final Optional<Duration> lostReplicaTimeout;
 
   FileRecovery(
-      ProcessContext context,
+      Environment environment,
       Catalog catalog,
       ServerDirectory directory,
       AwaitedServers awaitedServers,
       long fileId) {
-    this.environment = context.environment();
+    this.environment = environment;
     this.catalog = catalog;
     this.directory = directory;
     this.awaitedServers = awaitedServers;
     this.fileId = fileId;
-    this.lostReplicaTimeout = context.settings().get(FileServiceSettings.LOST_REPLICA_TIMEOUT);
   }
 
   /** Returns the sealed record. */
@@ -194,19 +188,10 @@ final class FileRecovery {
           .loadRecord()
           .thenAccept(
               server -> {
-                if (server.getIsDeclaredLost() || hasTimedOut(serverName, server)) {
+                if (server.getIsDeclaredLost()) {
                   lostServerNames.add(serverName);
                 }
               });
-    }
-
-    /** The timeout starts only once another replica has responded. */
-    private boolean hasTimedOut(String serverName, ServerRecord server) {
-      if (lostReplicaTimeout.isEmpty() || responses.isEmpty()) {
-        return false;
-      }
-      Duration absence = awaitedServers.measureAbsence(serverName, server.getDiskEpoch());
-      return absence.compareTo(lostReplicaTimeout.get()) >= 0;
     }
 
     /** Returns the length to seal at, or records the wait and throws {@code UNAVAILABLE}. */

@@ -191,7 +191,7 @@ public final class FileServiceClient implements FileService {
     }
     CompletableFuture<FileRecord> recovery = recoveriesByFileId.get(fileId);
     if (recovery == null) {
-      recovery = new FileRecovery(context, catalog, directory, awaitedServers, fileId).run();
+      recovery = new FileRecovery(environment, catalog, directory, awaitedServers, fileId).run();
       recoveriesByFileId.put(fileId, recovery);
     }
     return recovery

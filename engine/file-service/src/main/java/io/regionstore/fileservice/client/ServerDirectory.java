@@ -270,10 +270,19 @@ public final class ServerDirectory {
             stored ->
                 stored
                     .filter(FileRecords::isRegistered)
-                    .map(server -> declareLostIfUnresponsive(getServer(name), server))
-                    .orElseGet(
-                        () ->
-                            Futures.fail(ErrorCode.NOT_FOUND, "no file server is named " + name)));
+                    .map(
+                        server ->
+                            declareLostIfUnresponsive(getServer(name), server).thenApply(_ -> true))
+                    .orElseGet(() -> completedFuture(false)))
+        .thenCompose(
+            // Older coordinators may know a server only by its halt record.
+            isRegistered ->
+                catalog.getHalts().deleteRecord(name).thenApply(hadHalt -> isRegistered || hadHalt))
+        .thenCompose(
+            isKnown ->
+                isKnown
+                    ? Futures.completedVoid()
+                    : Futures.fail(ErrorCode.NOT_FOUND, "no file server is named " + name));
   }
 
   /** The write fails if the server has published anything since {@code stored} was read. */

@@ -18,6 +18,15 @@ import org.slf4j.LoggerFactory;
  * the {@link CatalogVersions} proves it for the writes since the last disk epoch.
  */
 final class CatalogRollbackCheck {
+  /** The coordinators are older than this server's disk. */
+  static final class RollbackException extends StoreException {
+    private static final long serialVersionUID = 1;
+
+    RollbackException(String message) {
+      super(ErrorCode.UNAVAILABLE, message);
+    }
+  }
+
   /** An operator creates this file in the data directory to skip the check at one start. */
   static final String OVERRIDE_FILE_NAME = "accept-older-coordinators";
 
@@ -36,8 +45,8 @@ final class CatalogRollbackCheck {
   }
 
   /**
-   * Throws {@code UNAVAILABLE} if {@code history} or {@code catalogVersion} precedes any of {@code
-   * identities}, which must date from before the read of both.
+   * Throws {@link RollbackException} if {@code history} or {@code catalogVersion} precedes any of
+   * {@code identities}, which must date from before the read of both.
    */
   void checkHistory(DiskHistory history, int catalogVersion, DiskIdentity... identities) {
     for (DiskIdentity identity : identities) {
@@ -64,12 +73,12 @@ final class CatalogRollbackCheck {
   private StoreException reportRollback(String description) {
     String reason =
         ("%s. Do not erase this disk. Start the coordinators on their current directories, or restore all directories from one copy."
-                + " To discard the later writes, create the file '%s' in this data directory. Then restart every process")
+                + " To discard the writes that these coordinators lack, create the file '%s' in this data directory. Then restart every process")
             .formatted(description, OVERRIDE_FILE_NAME);
     if (failureReason == null) {
       LOGGER.error("{}", reason);
     }
     failureReason = reason;
-    return new StoreException(ErrorCode.UNAVAILABLE, reason);
+    return new RollbackException(reason);
   }
 }

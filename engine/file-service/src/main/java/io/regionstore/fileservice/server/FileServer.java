@@ -223,7 +223,7 @@ public final class FileServer implements Service {
         .exceptionallyCompose(
             failure -> {
               if (StoreException.getCode(failure) != ErrorCode.FENCED
-                  && registration.findRollbackReason().isEmpty()) {
+                  && !(Futures.unwrap(failure) instanceof CatalogRollbackCheck.RollbackException)) {
                 return failedFuture(failure);
               }
               LOGGER.error("stopping: {}", Futures.unwrap(failure).getMessage());

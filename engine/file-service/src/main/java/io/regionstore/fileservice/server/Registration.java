@@ -2,6 +2,7 @@ package io.regionstore.fileservice.server;
 
 import static io.regionstore.fileservice.server.DiskHistory.isCurrent;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.FileMethods;
@@ -13,6 +14,7 @@ import io.regionstore.fileservice.client.RemoteServer;
 import io.regionstore.fileservice.disk.DiskScheduler;
 import io.regionstore.fileservice.disk.DiskScheduler.Priority;
 import io.regionstore.fileservice.journal.JournalRecovery;
+import io.regionstore.fileservice.server.CatalogRollbackCheck.RollbackException;
 import io.regionstore.fileservice.wire.DiskIdentity;
 import io.regionstore.fileservice.wire.DiskRecord;
 import io.regionstore.fileservice.wire.IncarnationRange;
@@ -63,6 +65,9 @@ final class Registration {
   /** The newest catalog version that a client has sent to this incarnation, or 0. */
   private int receivedCatalogVersion;
 
+  /** The result of the last read of the halt records. */
+  private Optional<String> haltReason = Optional.empty();
+
   Registration(
       ProcessContext context,
       Catalog catalog,
@@ -82,14 +87,17 @@ final class Registration {
     return published;
   }
 
-  /** Returns a description if the coordination store was last found older than this disk. */
+  /**
+   * Returns a description if the coordination store was last found older than any server's disk.
+   */
   Optional<String> findRollbackReason() {
-    return rollbackCheck.findFailureReason();
+    Optional<String> ownReason = rollbackCheck.findFailureReason();
+    return ownReason.isPresent() ? ownReason : haltReason;
   }
 
   /**
    * Publishes a new incarnation. Waits for as long as the coordination store is unavailable, or
-   * older than this disk.
+   * older than any server's disk.
    */
   CompletableFuture<Void> register(StartupListing listing, JournalRecovery.Result recovered) {
     long proposedClusterId = context.environment().getRandom().nextLong();
@@ -158,6 +166,7 @@ final class Registration {
   /** Publishes the next disk epoch. Fails with {@code FENCED} if another process has this name. */
   CompletableFuture<Void> advanceDiskEpoch(Supplier<JournalCheckpoint> checkpoint) {
     return readCurrentRecord(identity)
+        .thenCompose(stored -> checkNotHalted().thenApply(_ -> stored))
         .thenCompose(
             stored -> {
               if (stored.isEmpty()
@@ -171,17 +180,41 @@ final class Registration {
   }
 
   /**
-   * Reads this server's record, and fails if the catalog is older than one of {@code identities}.
+   * Reads this server's record. Halts the cluster and fails if the catalog is older than one of
+   * {@code identities}.
    */
   private CompletableFuture<Optional<Versioned<ServerRecord>>> readCurrentRecord(
       DiskIdentity... identities) {
-    return catalog
-        .readServer(context.name())
-        .thenCombine(
+    var read = catalog.readServer(context.name());
+    return read.thenCombine(
             catalog.getVersions().readVersions(List.of(context.name())),
             (stored, versions) -> {
               rollbackCheck.checkHistory(getHistory(stored), versions.getFirst(), identities);
               return stored;
+            })
+        .exceptionallyCompose(
+            failure ->
+                Futures.unwrap(failure) instanceof RollbackException
+                    // A stray process of a copy of the cluster must not halt the original.
+                    ? read.thenCompose(this::checkNameIsUnused)
+                        .thenCompose(_ -> catalog.getHalts().createRecord(context.name()))
+                        .thenCompose(_ -> failedFuture(failure))
+                    : failedFuture(failure));
+  }
+
+  private CompletableFuture<Void> checkNotHalted() {
+    return catalog
+        .getHalts()
+        .findHaltReason()
+        .thenAccept(
+            reason -> {
+              if (!reason.equals(haltReason)) {
+                LOGGER.warn("{}", reason.orElse("the halt of the cluster has ended"));
+              }
+              haltReason = reason;
+              if (reason.isPresent()) {
+                throw new StoreException(ErrorCode.UNAVAILABLE, reason.get());
+              }
             });
   }
 
@@ -218,6 +251,13 @@ final class Registration {
     return readCurrentRecord(identity, journalIdentity)
         .thenCompose(
             stored -> checkNameIsUnused(stored).thenCompose(_ -> checkDisk(stored, journal)))
+        .thenCompose(
+            stored ->
+                catalog
+                    .getHalts()
+                    .deleteRecord(context.name())
+                    .thenCompose(_ -> checkNotHalted())
+                    .thenApply(_ -> stored))
         .thenCompose(
             stored -> {
               previousDisks = getHistory(stored).listPreviousDisks(identity, journalIdentity);

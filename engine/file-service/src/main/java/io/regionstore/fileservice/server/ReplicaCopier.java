@@ -78,8 +78,9 @@ final class ReplicaCopier {
         () ->
             catalog
                 .readFile(fileId)
-                .thenAccept(
-                    file -> {
+                .thenAcceptBoth(
+                    catalog.getHalts().checkNotHalted(),
+                    (file, _) -> {
                       if (file.isEmpty() || isUnlisted(file.get().value())) {
                         deletion.run();
                       }

@@ -326,9 +326,14 @@ final class ReplicaService {
         context.transport(),
         registration.getPublishedRecord().getMountId(),
         method,
-        request ->
-            isStopped
-                ? Futures.fail(ErrorCode.UNAVAILABLE, "the file server has stopped")
-                : Futures.invoke(() -> handler.apply(request)));
+        request -> {
+          Optional<String> rejection =
+              isStopped
+                  ? Optional.of("the file server has stopped")
+                  : registration.findRollbackReason();
+          return rejection.isPresent()
+              ? Futures.fail(ErrorCode.UNAVAILABLE, rejection.get())
+              : Futures.invoke(() -> handler.apply(request));
+        });
   }
 }

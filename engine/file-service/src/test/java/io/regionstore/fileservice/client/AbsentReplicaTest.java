@@ -150,28 +150,6 @@ class AbsentReplicaTest extends OpenSegmentFixture {
   }
 
   @Test
-  void appliesOptionalTimeoutOnceForSuccessiveSeals() {
-    cluster.simulation.getNetwork().healAll();
-    Client otherOwner = cluster.startClient();
-    long otherFileId = cluster.createLogSegment(otherOwner).getFileId();
-    otherOwner.process().kill();
-    failWriterAndSecondAndRestartFirst();
-    cluster.clientSettings =
-        cluster.clientSettings.withValue(FileServiceSettings.LOST_REPLICA_TIMEOUT, "15s");
-    FileService files = cluster.startClient().files();
-
-    Duration elapsed =
-        cluster.measureTime(
-            () -> {
-              assertThat(cluster.await(files.fenceAndSeal(fileId))).isEqualTo(CONTENT.length);
-              assertThat(cluster.await(files.fenceAndSeal(otherFileId))).isZero();
-            });
-
-    assertThat(elapsed).isBetween(Duration.ofSeconds(15), Duration.ofSeconds(17));
-    assertRecoversWithin(PROMPT_RECOVERY);
-  }
-
-  @Test
   void rejectsDeclarationOfResponsiveOrUnknownServer() {
     FileService files = cluster.startClient().files();
 

@@ -205,17 +205,99 @@ class CatalogRollbackTest {
     var _ = assertStartWaits(node);
   }
 
+  @Test
+  void haltStopsServersWithoutEvidenceAndOutlastsItsWriter() {
+    haltCluster();
+
+    cluster.nodes.get(1).losePower();
+    CompletableFuture<Void> start = cluster.nodes.get(1).beginStart();
+    cluster.runForSeconds(60);
+
+    assertThat(start).isNotDone();
+    assertThat(cluster.startClient().files().getLiveFileServerCount()).isZero();
+    for (Node other : cluster.nodes.subList(1, 3)) {
+      assertThat(other.server.findUnreadyReason().orElse("")).contains("halted", node.name);
+    }
+  }
+
+  @Test
+  void haltPreventsSealAndDeletionOnServersThatCannotReadIt() {
+    var client = cluster.startClient();
+    long fileId = cluster.createLogSegment(client).getFileId();
+    client.process().kill();
+    for (Node other : cluster.nodes.subList(1, 3)) {
+      cluster.simulation.getCoordination().partition(other.process.getAddress());
+    }
+    haltCluster();
+    var files = cluster.startClient().files();
+
+    assertThat(cluster.awaitFailure(files.fenceAndSeal(fileId))).hasMessageContaining("halted");
+    assertThat(cluster.awaitFailure(files.deleteFile(fileId))).hasMessageContaining("halted");
+    assertThat(cluster.await(files.listFiles())).singleElement().matches(it -> !it.isSealed());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"override", "empty disk", "declaration"})
+  void resumesWithoutRestartWhenOperatorDiscardsNewerData(String remedy) throws IOException {
+    haltCluster();
+
+    switch (remedy) {
+      case "override" -> {
+        node.disk.createFile(CatalogRollbackCheck.OVERRIDE_FILE_NAME);
+        node.start();
+      }
+      case "empty disk" -> {
+        node.disk.wipe();
+        node.start();
+      }
+      default -> cluster.await(cluster.startClient().files().declareServerLost(node.name));
+    }
+    cluster.runForSeconds(5);
+
+    assertThat(cluster.nodes.get(1).server.findUnreadyReason()).isEmpty();
+    cluster.writeStoreFile(cluster.startClient(), new byte[1]);
+  }
+
+  @Test
+  void declarationEndsHaltOfServerThatCoordinatorsLack() {
+    partitionFileServersFromCoordinators();
+    cluster.runForSeconds(1);
+    Runnable restoration = saveRecords();
+    Node addedNode = cluster.addNode();
+    addedNode.process.kill();
+    restoration.run();
+    cluster.simulation.getCoordination().healAll();
+    var _ = assertStartWaits(addedNode);
+    addedNode.process.kill();
+    assertThat(node.server.findUnreadyReason().orElse("")).contains("halted");
+
+    cluster.await(cluster.startClient().files().declareServerLost(addedNode.name));
+    cluster.runForSeconds(5);
+
+    assertThat(node.server.findUnreadyReason()).isEmpty();
+  }
+
+  private void haltCluster() {
+    rollBackRecords();
+    var _ = assertStartWaits(node);
+    node.process.kill();
+  }
+
+  /** Only {@link #node} has evidence of the rollback, and it is left stopped. */
+  private void rollBackRecords() {
+    var coordination = cluster.simulation.getCoordination();
+    String serverPath = "/file-service/servers/" + node.name;
+    VersionedRecord oldRecord = coordination.read(serverPath).orElseThrow();
+    cluster.runForSeconds(10);
+    node.process.kill();
+    var records = new TreeMap<>(coordination.takeSnapshot());
+    records.put(serverPath, oldRecord);
+    coordination.restoreSnapshot(records);
+  }
+
   private void partitionFileServersFromCoordinators() {
     cluster.nodes.forEach(
         it -> cluster.simulation.getCoordination().partition(it.process.getAddress()));
-  }
-
-  /** Leaves {@link #node} stopped. */
-  private void rollBackRecords() {
-    Runnable restoration = saveRecords();
-    cluster.runForSeconds(10);
-    node.process.kill();
-    restoration.run();
   }
 
   /** Returns the action that restores the coordinators' present records. */

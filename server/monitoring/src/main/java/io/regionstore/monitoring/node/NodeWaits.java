@@ -17,6 +17,8 @@ import java.util.stream.Collectors;
 
 /** Describes waits for absent nodes to the operator, with the actions that end them. */
 public final class NodeWaits {
+  private static final int MAX_ROLLBACK_REASON_COUNT = 3;
+
   private NodeWaits() {}
 
   /** Returns why {@code service} is not ready, with the nodes that it waits for. */
@@ -57,6 +59,7 @@ public final class NodeWaits {
 
   static List<String> describeWaitsExceptQuorum(Liveness liveness) {
     var descriptions = new ArrayList<String>();
+    descriptions.addAll(listRollbackReasons(liveness));
     // A wait is still reported for a moment after the awaited node has returned.
     liveness.getAwaitedNodes().values().stream()
         .filter(node -> !liveness.isReady(node.getName()))
@@ -72,6 +75,16 @@ public final class NodeWaits {
     }
     descriptions.addAll(describeInvalidCertificates(liveness));
     return descriptions;
+  }
+
+  private static List<String> listRollbackReasons(Liveness liveness) {
+    return liveness.listHeartbeats(NodeRole.FILE_SERVER).stream()
+        .map(NodeHeartbeat::getUnreadyReason)
+        .filter(reason -> reason.contains(FileRecords.ROLLBACK_MESSAGE_PREFIX))
+        .distinct()
+        .sorted()
+        .limit(MAX_ROLLBACK_REASON_COUNT)
+        .toList();
   }
 
   /** Such a wait never ends if the disks are lost, so it makes no active master unready. */

@@ -40,6 +40,22 @@ class NodeWaitsTest {
   }
 
   @Test
+  void reportsOlderCoordinatorsAlthoughNoProcessWaits() {
+    String reason = FileRecords.describeRollback(SERVER_NAME, 1, 2);
+    NodeHeartbeat heartbeat =
+        NodeHeartbeat.newBuilder()
+            .setIdentity(
+                NodeIdentity.newBuilder().setName(SERVER_NAME).setRole(NodeRole.FILE_SERVER))
+            .setUnreadyReason(reason)
+            .build();
+    var liveness =
+        new Liveness(
+            Map.of(SERVER_NAME, heartbeat), Map.of(), /* isComplete= */ true, 3, List.of());
+
+    assertThat(NodeWaits.describeWaitsExceptQuorum(liveness)).containsExactly(reason);
+  }
+
+  @Test
   void advisesDeclarationForOtherUnreadyReasons() {
     assertThat(describeWait("its disk has failed"))
         .contains("Only if its disk is lost", "declare-lost " + SERVER_NAME);

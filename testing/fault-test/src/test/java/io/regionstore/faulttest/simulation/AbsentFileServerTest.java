@@ -34,7 +34,7 @@ class AbsentFileServerTest {
   @ParameterizedTest
   @FieldSource("SEEDS")
   void keepsWritesAcrossUndetectedRollbackBesideAbsentServer(int seed) {
-    startCluster(seed, Map.of());
+    startCluster(seed);
     // Without the coordination store, no disk epoch is published that would expose the rollback.
     script.simulation.getCoordination().setAvailable(false);
     lagging.getProcess().pause();
@@ -54,7 +54,7 @@ class AbsentFileServerTest {
   @ParameterizedTest
   @FieldSource("SEEDS")
   void servesAfterDeclaration(int seed) {
-    startClusterAndLosePower(seed, Map.of());
+    startClusterAndLosePower(seed);
     assertUnavailableFor(Duration.ofMinutes(1));
 
     var files = new FileServiceClient(script.cluster.startClientProcess("operator").getContext());
@@ -71,7 +71,7 @@ class AbsentFileServerTest {
   @ParameterizedTest
   @FieldSource("SEEDS")
   void servesAfterEmptyReplacement(int seed) {
-    startClusterAndLosePower(seed, Map.of());
+    startClusterAndLosePower(seed);
     assertUnavailableFor(Duration.ofMinutes(1));
 
     absent.getDisk().wipe();
@@ -82,17 +82,8 @@ class AbsentFileServerTest {
 
   @ParameterizedTest
   @FieldSource("SEEDS")
-  void servesAfterOneOptionalTimeoutForAllLogs(int seed) {
-    startClusterAndLosePower(seed, Map.of("file-service.lost-replica-timeout", "15s"));
-    assertUnavailableFor(Duration.ofSeconds(15));
-
-    assertServes("old");
-  }
-
-  @ParameterizedTest
-  @FieldSource("SEEDS")
   void servesWithoutWaitIfServerFailedBeforePowerLoss(int seed) {
-    startCluster(seed, Map.of());
+    startCluster(seed);
     absent.getProcess().pause();
     script.simulation.runFor(Duration.ofSeconds(8));
     KEYS.forEach(key -> script.put(key, "new"));
@@ -106,7 +97,7 @@ class AbsentFileServerTest {
   @ParameterizedTest
   @FieldSource("SEEDS")
   void servesWithoutWaitAfterCleanShutdownOfFileServers(int seed) {
-    startCluster(seed, Map.of());
+    startCluster(seed);
     List<Node> stoppedNodes = List.of(restored, lagging);
     script.cluster.getNodes().stream()
         .filter(it -> !stoppedNodes.contains(it))
@@ -123,7 +114,7 @@ class AbsentFileServerTest {
   @Test
   @Tag("expected-failure")
   void servesWithin30SecondsOfPowerLossWithoutAbsentServer() {
-    startClusterAndLosePower(1, Map.of());
+    startClusterAndLosePower(1);
     script.simulation.runFor(Duration.ofSeconds(25));
     CompletableFuture<?> scan = script.table.scanToList(Scan.ALL);
     script.simulation.runFor(Duration.ofSeconds(5));
@@ -133,8 +124,8 @@ class AbsentFileServerTest {
   }
 
   /** Gives each key a region of its own, and spreads the regions over the servers' logs. */
-  private void startCluster(int seed, Map<String, String> settings) {
-    script = new ScriptedCluster(new SimulatedCluster(new Simulation(seed), settings, 3));
+  private void startCluster(int seed) {
+    script = new ScriptedCluster(new SimulatedCluster(new Simulation(seed), Map.of(), 3));
     script.await(script.admin.createTable(defineTable()));
     KEYS.forEach(script::splitAt);
     List<Node> regionServers = script.cluster.getNodes(Role.REGION_SERVER);
@@ -148,8 +139,8 @@ class AbsentFileServerTest {
     lagging = fileServers.get(2);
   }
 
-  private void startClusterAndLosePower(int seed, Map<String, String> settings) {
-    startCluster(seed, settings);
+  private void startClusterAndLosePower(int seed) {
+    startCluster(seed);
     script.cluster.getNodes().forEach(Node::losePower);
     startAllButAbsent();
   }

@@ -2,8 +2,8 @@ package io.regionstore.faulttest.simulation;
 
 import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.client.RequestRefusedException;
 import io.regionstore.client.Scan;
@@ -25,7 +25,6 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -222,32 +221,35 @@ class CoordinatorRollbackTest {
     assertThat(scan).isCompletedExceptionally();
   }
 
-  /** See journal/older-coordinators-lose-later-rows.md. */
-  @Test
-  @Tag("expected-failure")
-  void detectsCopyAfterWhichAllServersOfItsSegmentsWereDown() {
-    script = createClusterWithFileServers(1, 30, "1MiB");
-    script.put("first", "value");
-    script.simulation.runFor(Duration.ofSeconds(3));
-    var oldRecords = script.simulation.getCoordination().takeSnapshot();
-    oldRecords.forEach(
-        (path, stored) -> {
-          if (path.startsWith(FILES_PATH)) {
-            FileRecord file = StoredMessages.parse(FileRecord.parser(), stored.value(), path);
-            FileRecords.getServerNames(file)
-                .forEach(name -> script.cluster.findNode(name).orElseThrow().getProcess().kill());
-          }
-        });
-    script.simulation.runFor(Duration.ofSeconds(10));
-    script.put("later", "value");
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void detectsCopyAfterWhichAllServersOfItsSegmentsWereDown(long seed) throws IOException {
+    var oldRecords = copyRecordsAndWriteWithoutTheirServers(seed);
+    var currentRecords = script.simulation.getCoordination().takeSnapshot();
 
     restartOnRecords(oldRecords);
 
-    var scan = script.table.scanToList(Scan.ALL).thenApply(List::size);
-    script.simulation.runFor(OBSERVATION_PERIOD);
-    assertThatThrownBy(() -> assertThat(scan).isCompletedExceptionally())
-        .isInstanceOf(AssertionError.class);
-    assertThat(scan).isCompletedWithValue(1);
+    assertScanFails();
+    returnToCurrentRecords(currentRecords, listServersOfFiles(oldRecords));
+    assertThat(script.scanKeys(Scan.ALL)).containsExactly("first", "later");
+  }
+
+  /** Until a newer disk returns, the state equals a power loss at the time of the copy. */
+  @Test
+  void haltsServingClusterWhenNewerFileServerReturns() {
+    var oldRecords = copyRecordsAndWriteWithoutTheirServers(1);
+    var newerServers = new ArrayList<>(script.cluster.getNodes(Node.Role.FILE_SERVER));
+    newerServers.removeAll(listServersOfFiles(oldRecords));
+    killNodes(script.cluster.getNodes());
+    script.simulation.getCoordination().restoreSnapshot(oldRecords);
+    script.cluster.getNodes().stream().filter(not(newerServers::contains)).forEach(Node::start);
+    script.simulation.runFor(Duration.ofSeconds(30));
+    assertThat(script.scanKeys(Scan.ALL)).containsExactly("first");
+
+    newerServers.getFirst().start();
+    script.simulation.runFor(Duration.ofSeconds(3));
+
+    assertScanFails();
   }
 
   /** All processes crash as soon as the flush is committed. */
@@ -345,6 +347,43 @@ class CoordinatorRollbackTest {
                 fileServerCount));
     created.await(created.admin.createTable(ScriptedCluster.defineTable()));
     return created;
+  }
+
+  private Map<String, VersionedRecord> copyRecordsAndWriteWithoutTheirServers(long seed) {
+    script = createClusterWithFileServers(seed, 30, "1MiB");
+    script.put("first", "value");
+    script.simulation.runFor(Duration.ofSeconds(3));
+    var oldRecords = script.simulation.getCoordination().takeSnapshot();
+    killNodes(listServersOfFiles(oldRecords));
+    script.simulation.runFor(Duration.ofSeconds(10));
+    script.put("later", "value");
+    return oldRecords;
+  }
+
+  private List<Node> listServersOfFiles(Map<String, VersionedRecord> records) {
+    return records.entrySet().stream()
+        .filter(entry -> entry.getKey().startsWith(FILES_PATH))
+        .map(it -> StoredMessages.parse(FileRecord.parser(), it.getValue().value(), it.getKey()))
+        .flatMap(file -> FileRecords.getServerNames(file).stream())
+        .distinct()
+        .map(name -> script.cluster.findNode(name).orElseThrow())
+        .toList();
+  }
+
+  /** {@code overriddenServers} may have published disk epochs to the older coordinators. */
+  private void returnToCurrentRecords(
+      Map<String, VersionedRecord> records, List<Node> overriddenServers) throws IOException {
+    for (Node node : overriddenServers) {
+      node.getDisk().createFile("accept-older-coordinators");
+      node.getDisk().syncDirectory();
+    }
+    restartOnRecords(records);
+  }
+
+  private void assertScanFails() {
+    var scan = script.table.scanToList(Scan.ALL);
+    script.simulation.runFor(OBSERVATION_PERIOD);
+    assertThat(scan).isCompletedExceptionally();
   }
 
   private void partitionFileServersFromCoordinators() {
