@@ -3,6 +3,7 @@ package io.regionstore.client;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.PackedMutations;
+import io.regionstore.protocol.TimestampUnit;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ public final class RowMutation {
   private final ByteWriter packedMutations = new ByteWriter(0);
   private List<String> families = List.of();
   private @Nullable BitSet roundedCellOffsets;
+  private boolean allowsAnyTimestamp;
 
   private RowMutation(byte[] key) {
     this.key = Arguments.copyKey(key);
@@ -39,6 +41,15 @@ public final class RowMutation {
     return key.clone();
   }
 
+  /**
+   * Makes later {@code setCell} calls accept a timestamp that is probably in nanoseconds. Use it to
+   * copy stored cells, or if the timestamps are not times.
+   */
+  public RowMutation allowAnyTimestamp() {
+    allowsAnyTimestamp = true;
+    return this;
+  }
+
   /** Writes a cell whose timestamp the server assigns. */
   public RowMutation setCell(String family, byte[] qualifier, byte[] value) {
     return addCell(family, qualifier, PackedMutations.SERVER_TIMESTAMP, value);
@@ -52,9 +63,21 @@ public final class RowMutation {
     return setCell(family, qualifier, Arguments.encodeUtf8(value));
   }
 
-  /** Writes a cell at {@code timestampMicros}, replacing any version with that timestamp. */
+  /**
+   * Writes a cell at {@code timestampMicros}, replacing any version with that timestamp. Rejects a
+   * time from 1980 to 2099 in nanoseconds, unless {@link #allowAnyTimestamp} was called: such a
+   * cell would never expire, and would hide every later write.
+   */
   public RowMutation setCell(String family, byte[] qualifier, long timestampMicros, byte[] value) {
     Arguments.checkRange("timestampMicros", timestampMicros, 0, PackedMutations.END_OF_TIME - 1);
+    if (!allowsAnyTimestamp && TimestampUnit.NANOSECONDS.isProbableUnitOf(timestampMicros)) {
+      throw new InvalidRequestException(
+          "timestamp=%d %s"
+              .formatted(
+                  timestampMicros,
+                  TimestampUnit.NANOSECONDS.describeMismatch(
+                      timestampMicros, TimestampUnit.MICROSECONDS)));
+    }
     return addCell(family, qualifier, timestampMicros, value);
   }
 

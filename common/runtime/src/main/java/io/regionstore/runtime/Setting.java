@@ -17,6 +17,11 @@ public record Setting<T>(
     return new Setting<>(key, defaultText, description, text -> text);
   }
 
+  /** Returns a setting whose value is a local path or empty, and never a URL. */
+  public static Setting<String> ofPath(String key, String defaultText, String description) {
+    return new Setting<>(key, defaultText, description, LocalPaths::requireLocalPath);
+  }
+
   /** Returns a setting whose value is a positive integer. */
   public static Setting<Integer> ofCount(String key, String defaultText, String description) {
     return new Setting<>(key, defaultText, description, Units::parseCount);

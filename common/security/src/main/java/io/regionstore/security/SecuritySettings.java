@@ -8,7 +8,7 @@ import java.util.List;
 /** The settings that apply with {@code security.mode=tls}. */
 public final class SecuritySettings {
   public static final Setting<String> CREDENTIAL =
-      Setting.ofText(
+      Setting.ofPath(
           "security.credential",
           "",
           "The directory of the server credential that `regionstore security` has issued for this"

@@ -31,7 +31,7 @@ public final class FileServiceSettings {
           "1GiB",
           "The most disk space in free journal files that a file server keeps for reuse. It keeps up to twice as much in deleted store files, for 20 s each.");
   public static final Setting<String> JOURNAL_DIRECTORY =
-      Setting.ofText(
+      Setting.ofPath(
           "file-server.journal-directory",
           "",
           "Where a file server keeps its journal, which holds the log segments. On a device of its own, commits do not wait for flushes and compactions."

@@ -29,7 +29,7 @@ public final class ServerSettings {
               + " empty, it is the address, and `ADDRESS@HOSTNAME` for a gateway with TLS on a loopback"
               + " address whose coordinators are not all on one. A file server's name must not contain `/`.");
   public static final Setting<String> DATA_DIRECTORY =
-      Setting.ofText(
+      Setting.ofPath(
           "server.data-directory",
           "",
           "Where a coordinator or file server keeps its data. These two roles require it. A"

@@ -29,12 +29,6 @@ import java.util.TreeSet;
  * replay of the log has the same effect.
  */
 final class MutationResolver {
-  /** The year 2001 in seconds. */
-  private static final long MIN_MISSCALED_TIMESTAMP = 1_000_000_000L;
-
-  /** The year 2286 in milliseconds. */
-  private static final long MAX_MISSCALED_TIMESTAMP = 10_000_000_000_000L;
-
   private static final int MAX_REWRITTEN_COLUMN_COUNT = 10_000;
   private static final int MAX_CHEAP_ENTRY_BYTES = 4 << 10;
 
@@ -216,8 +210,14 @@ final class MutationResolver {
       if (schema.hasPendingDrop() && canExpireCell(schema, timestampMicros)) {
         Retention.checkNoPendingRelaxation(schema);
       }
-      if (timestampMicros >= MIN_MISSCALED_TIMESTAMP && timestampMicros < MAX_MISSCALED_TIMESTAMP) {
-        checkUnitOfTimestamp(schema, timestampMicros);
+      if (TimestampUnitCheck.mayBeSecondsOrMilliseconds(timestampMicros)
+          && RowMerger.isExpired(
+              mutations.getFamilyId(),
+              timestampMicros,
+              schema,
+              host.cluster().getClusterTimeMicros())) {
+        throw TimestampUnitCheck.createExpiryError(
+            timestampMicros, getFamily(schema, mutations.getFamilyId()).getName());
       }
     } else if (type == MutationType.DELETE_COLUMN
         && (timestampMicros < 0 || timestampMicros > mutations.getEndTimestampMicros())) {
@@ -235,17 +235,6 @@ final class MutationResolver {
         || (timestampMicros != PackedMutations.SERVER_TIMESTAMP
             && RowMerger.isExpired(
                 familyId, timestampMicros, schema, host.cluster().getClusterTimeMicros()));
-  }
-
-  /** A time in seconds or milliseconds lies in 1970, so an age limit would drop the cell unseen. */
-  private void checkUnitOfTimestamp(TableSchema schema, long timestampMicros) {
-    if (RowMerger.isExpired(
-        mutations.getFamilyId(), timestampMicros, schema, host.cluster().getClusterTimeMicros())) {
-      throw new StoreException(
-          ErrorCode.INVALID_ARGUMENT,
-          "timestamp=%d lies in 1970, beyond the age limit of family '%s': timestamps are in microseconds, not in seconds or milliseconds"
-              .formatted(timestampMicros, getFamily(schema, mutations.getFamilyId()).getName()));
-    }
   }
 
   /** Deleting some versions would otherwise reveal those beyond the limit that are still stored. */

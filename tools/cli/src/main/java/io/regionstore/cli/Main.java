@@ -11,6 +11,7 @@ import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import picocli.CommandLine;
@@ -113,6 +114,7 @@ public final class Main {
     return commandLine
         .setExpandAtFiles(false) // A row key may start with @.
         .setPosixClusteredShortOptionsAllowed(false) // Or a key such as -hX would request help.
+        .registerConverter(Path.class, new Converters.ToPath())
         .setUsageHelpWidth(100)
         .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
         .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command));

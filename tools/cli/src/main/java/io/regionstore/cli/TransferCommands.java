@@ -7,7 +7,7 @@ import io.regionstore.importexport.Exporter;
 import io.regionstore.importexport.ImportOptions;
 import io.regionstore.importexport.Importer;
 import io.regionstore.importexport.Progress;
-import io.regionstore.importexport.TimestampColumn;
+import io.regionstore.importexport.TimestampOptions;
 import io.regionstore.options.ParsingConverter;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
@@ -20,13 +20,11 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.DoubleSupplier;
 import org.apache.commons.io.input.BoundedInputStream;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -61,8 +59,16 @@ final class TransferCommands {
         paramLabel = "COLUMN",
         split = ",",
         description =
-            "The columns that form the key, joined with #. Omit it for a file from 'export'.")
+            "The columns that form the key, joined with #. In JSON, a.b is a nested field. Omit it for a file from 'export'.")
     private List<String> keyColumns = new ArrayList<>();
+
+    @Option(
+        names = "--skip-columns",
+        paramLabel = "COLUMN",
+        split = ",",
+        description =
+            "The columns not to store. In any option, column-N is the Nth CSV column if that has no name.")
+    private List<String> skippedColumns = new ArrayList<>();
 
     @Option(
         names = "--family",
@@ -75,21 +81,10 @@ final class TransferCommands {
         names = "--timestamp-column",
         paramLabel = "COLUMN",
         description =
-            "The column with the cells' timestamp, from which max-age counts: an ISO 8601 time, or a number since 1970. Default: the time of the import.")
+            "The column with the cells' timestamp, from which max-age counts: a date and time, or a number since 1970. Default: the time of the import.")
     private String timestampColumn = "";
 
-    @Option(
-        names = "--timestamp-unit",
-        paramLabel = "UNIT",
-        description =
-            "The unit of a numeric timestamp: s, ms, us or ns. Needed except for 16-digit microseconds.")
-    private TimestampColumn.@Nullable Unit timestampUnit;
-
-    @Option(
-        names = "--time-zone",
-        paramLabel = "ZONE",
-        description = "The zone of a timestamp without a UTC offset, such as UTC or Europe/Berlin.")
-    private @Nullable ZoneId timeZone;
+    @Mixin private TimestampArguments timestampArguments;
 
     @Option(
         names = "--encoding",
@@ -107,7 +102,7 @@ final class TransferCommands {
         paramLabel = "N",
         converter = ParsingConverter.ToCount.class,
         description = "Stop reading after N bad rows. Default: 100.")
-    private int maxErrorCount = 100;
+    private int maxErrorCount = ImportOptions.DEFAULT_MAX_ERROR_COUNT;
 
     record ImportResult(long rowCount, long errorCount) {}
 
@@ -142,15 +137,21 @@ final class TransferCommands {
       checkUsage(
           timestampColumn.isEmpty() || !keyColumns.isEmpty(),
           "--timestamp-column requires --key-columns");
+      TimestampOptions timestamps = timestampArguments.createOptions();
       checkUsage(
-          !timestampColumn.isEmpty() || (timestampUnit == null && timeZone == null),
-          "--timestamp-unit and --time-zone require --timestamp-column");
+          keyColumns.isEmpty()
+              || !timestampColumn.isEmpty()
+              || timestamps.equals(TimestampOptions.DEFAULT),
+          "with --key-columns, the timestamp and time zone options require --timestamp-column");
+      checkUsage(
+          timestamps.unit() == null || timestamps.format() == null,
+          "expected either --timestamp-unit or --timestamp-format");
       return new ImportOptions(
           keyColumns.stream().map(String::strip).toList(),
+          skippedColumns.stream().map(String::strip).toList(),
           family,
-          timestampColumn.isEmpty()
-              ? null
-              : new TimestampColumn(timestampColumn.strip(), timestampUnit, timeZone),
+          timestampColumn.strip(),
+          timestamps,
           encoding,
           hasEscapes,
           maxErrorCount);

@@ -3,6 +3,9 @@ package io.regionstore.cli;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.RowMutation;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.TimestampUnit;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,9 +40,18 @@ final class WriteCommands {
         description = "Microseconds since the Unix epoch. Default: assigned by the server.")
     private @Nullable Long timestampMicros;
 
+    @Option(
+        names = "--allow-any-timestamp",
+        description =
+            "Accept a timestamp that is probably in seconds, milliseconds or nanoseconds.")
+    private boolean allowsAnyTimestamp;
+
     @Override
     void execute(RegionStoreClient client) {
-      RowMutation mutation = RowMutation.create(getRowKey());
+      if (timestampMicros != null && !allowsAnyTimestamp) {
+        checkUnit(timestampMicros);
+      }
+      RowMutation mutation = RowMutation.create(getRowKey()).allowAnyTimestamp();
       for (CellAssignment assignment : assignments) {
         String family = assignment.column().family();
         byte[] qualifier = assignment.column().requireQualifier();
@@ -50,6 +62,17 @@ final class WriteCommands {
         }
       }
       client.getTable(tableName).mutate(mutation);
+    }
+
+    private static void checkUnit(long timestamp) {
+      TimestampUnit unit = TimestampUnit.MICROSECONDS.findOtherProbableUnit(timestamp).orElse(null);
+      if (unit != null) {
+        throw new StoreException(
+            ErrorCode.INVALID_ARGUMENT,
+            "--timestamp %d %s. Convert it, or give --allow-any-timestamp"
+                .formatted(
+                    timestamp, unit.describeMismatch(timestamp, TimestampUnit.MICROSECONDS)));
+      }
     }
   }
 

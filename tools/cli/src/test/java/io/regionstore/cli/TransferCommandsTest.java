@@ -1,6 +1,7 @@
 package io.regionstore.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.client.Cell;
 import io.regionstore.client.RegionStoreClient;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -96,6 +98,98 @@ class TransferCommandsTest {
                 assertThat(row.getCells()).hasSize(4).isEqualTo(expectedRow.getCells());
               });
     }
+  }
+
+  @Test
+  void rejectsTimestampInWrongUnitOnEveryPath() throws IOException {
+    cluster.execute("table create units --family f:max-versions=1:max-age=100d").expectSuccess();
+    Path file = writeFile("van,time,state\nvan-1,1799222400000,stale\n");
+
+    assertThat(
+            cluster
+                .execute(
+                    "import units --key-columns van --timestamp-column time --timestamp-unit s "
+                        + file)
+                .errors())
+        .contains(
+            "1 row(s) were not imported",
+            "line 2",
+            "probably in milliseconds",
+            "--timestamp-unit ms");
+    assertThat(
+            cluster
+                .execute("import units " + writeFile(EXPORT_HEADER + "van-1,f,q,1799222400000,v\n"))
+                .errors())
+        .contains("1 row(s) were not imported", "line 2", "probably in milliseconds");
+    cluster
+        .execute("put units van-1 f:q=v --timestamp 1799222400000000000")
+        .expectError(1, "probably in nanoseconds");
+    try (var client = RegionStoreClient.connect(cluster.getSeeds())) {
+      Map.of(
+              1799222400L,
+              "seconds",
+              1799222400000L,
+              "milliseconds",
+              1799222400000000000L,
+              "nanoseconds")
+          .forEach(
+              (timestamp, expectedUnit) ->
+                  assertThatThrownBy(
+                          () ->
+                              client
+                                  .getTable("units")
+                                  .mutate(
+                                      RowMutation.create("van-1")
+                                          .setCell("f", "q", timestamp, "v")))
+                      .hasMessageContaining("probably in %s (2027-01-06T08:00:00Z)", expectedUnit));
+    }
+
+    assertThat(cluster.execute("export units").expectSuccess()).isEqualTo(EXPORT_HEADER);
+  }
+
+  @Test
+  void storesAndRestoresDeliberateTimestamps() throws IOException {
+    cluster.execute("table create deliberate --family f").expectSuccess();
+    cluster.execute("table create deliberate-copy --family f").expectSuccess();
+    cluster.execute("put deliberate a f:q=v --timestamp 9223372036854775806").expectSuccess();
+    cluster
+        .execute("put deliberate b f:q=v --timestamp 1799222400000000000 --allow-any-timestamp")
+        .expectSuccess();
+    cluster
+        .execute(
+            "import deliberate --key-columns k --timestamp-column t --timestamp-unit us --allow-any-timestamp "
+                + writeFile("k,t,q\nc,1799222400,v\n"))
+        .expectSuccess();
+    String expectedExport =
+        EXPORT_HEADER
+            + "a,f,q,9223372036854775806,v\nb,f,q,1799222400000000000,v\nc,f,q,1799222400,v\n";
+
+    cluster
+        .execute(
+            "import deliberate-copy "
+                + writeFile(cluster.execute("export deliberate").expectSuccess()))
+        .expectSuccess();
+
+    assertThat(cluster.execute("export deliberate-copy").expectSuccess()).isEqualTo(expectedExport);
+  }
+
+  @Test
+  void convertsTimestampsOfOneCellPerLine() throws IOException {
+    cluster.execute("table create migrated --family f").expectSuccess();
+
+    cluster
+        .execute(
+            "import migrated --timestamp-unit ms "
+                + writeFile(EXPORT_HEADER + "a,f,q,1799222400001,v\n"))
+        .expectSuccess();
+    cluster
+        .execute(
+            "import migrated --timestamp-format dd/MM/yyyy --time-zone UTC "
+                + writeFile(EXPORT_HEADER + "b,f,q,06/01/2027,v\n"))
+        .expectSuccess();
+
+    assertThat(cluster.execute("export migrated").expectSuccess())
+        .isEqualTo(EXPORT_HEADER + "a,f,q,1799222400001000,v\nb,f,q,1799193600000000,v\n");
   }
 
   @Test
@@ -233,7 +327,7 @@ class TransferCommandsTest {
                   client,
                   "dropped",
                   input,
-                  new ImportOptions(List.of("k"), "", null, StandardCharsets.UTF_8, false, 100),
+                  ImportOptions.forKeyColumns(List.of("k")),
                   new Progress(new PrintWriter(messages), false, () -> Double.NaN)))
           .isEqualTo(new Importer.Result(0, 50, 0));
     }

@@ -58,6 +58,11 @@ class UsageTest {
           get t row --seeds nowhere                     | expected HOST:PORT
           get t \uFFFD                                  | not valid UTF-8
           cluster start --region-servers 0              | a positive integer
+          server master --config https://host/file      | got a URL with the scheme 'https'
+          import t s3://bucket/file.csv                 | got a URL
+          cluster status --directory hdfs:///data       | got a URL
+          table list --credential file:/credential      | got a URL
+          fault-test verify gs://bucket/history         | got a URL
           server janitor --config file                  | expected one of
           """)
   void wrongUsageExitsWithStatus2(String commandLine, String expectedText) {
@@ -98,6 +103,15 @@ class UsageTest {
     CommandResult.execute(
             "cluster start --set region.flushsize=1MiB --directory", directory.toString())
         .expectError(1, "region.flushsize=1MiB", "region.flush-size");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"server.data-directory", "file-server.journal-directory", "security.credential"})
+  void serverRejectsUrlInPathSetting(String key) throws IOException {
+    Path file = Files.writeString(directory.resolve("server.properties"), key + "=s3://bucket/a");
+    CommandResult.execute("server file-server --config", file.toString())
+        .expectError(1, key, "got a URL");
   }
 
   @Test

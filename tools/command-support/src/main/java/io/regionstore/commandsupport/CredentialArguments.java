@@ -12,12 +12,12 @@ public final class CredentialArguments {
       paramLabel = "DIRECTORY",
       defaultValue = "${env:REGIONSTORE_CREDENTIAL}",
       description = "The credential for a cluster that uses TLS. Default: REGIONSTORE_CREDENTIAL.")
-  private @Nullable String credentialDirectory;
+  private @Nullable Path credentialDirectory;
 
   /** Loads the credential. Returns null if none is given. */
   public @Nullable Credential loadCredential() {
-    return credentialDirectory == null || credentialDirectory.isBlank()
+    return credentialDirectory == null || credentialDirectory.toString().isBlank()
         ? null
-        : Credential.load(Path.of(credentialDirectory));
+        : Credential.load(credentialDirectory);
   }
 }

@@ -21,6 +21,7 @@ final class ColumnMapping {
   private final ImportOptions options;
   private final List<String> families;
   private final List<String> requiredColumns;
+  private final TimestampParser timestampParser;
 
   ColumnMapping(ImportOptions options, List<String> families) {
     this.options = options;
@@ -28,9 +29,12 @@ final class ColumnMapping {
     this.requiredColumns =
         Stream.concat(
                 options.keyColumns().stream(),
-                Stream.ofNullable(options.timestampColumn()).map(TimestampColumn::name))
+                Stream.of(options.timestampColumn()).filter(name -> !name.isEmpty()))
             .distinct()
             .toList();
+    this.timestampParser =
+        new TimestampParser(
+            options.isExport() ? "timestamp" : options.timestampColumn(), options.timestamps());
   }
 
   boolean isExported() {
@@ -42,12 +46,20 @@ final class ColumnMapping {
     return requiredColumns;
   }
 
+  List<String> getSkippedColumns() {
+    return options.skippedColumns();
+  }
+
+  /** Returns whether the column {@code name} becomes a cell. */
+  boolean isValueColumn(String name) {
+    return !requiredColumns.contains(name) && !options.skippedColumns().contains(name);
+  }
+
   /** Returns the timestamp of a record's cells, or {@link InputRow#NO_TIMESTAMP}. */
   long parseTimestamp(Function<String, ? extends @Nullable String> fieldsByName) {
-    TimestampColumn column = options.timestampColumn();
-    return column == null
+    return options.timestampColumn().isEmpty()
         ? InputRow.NO_TIMESTAMP
-        : column.parseMicros(fieldsByName.apply(column.name()));
+        : timestampParser.parseMicros(fieldsByName.apply(options.timestampColumn()));
   }
 
   /** Joins the key fields. Only the last may hold the separator, so that no two keys collide. */
@@ -113,13 +125,15 @@ final class ColumnMapping {
         FieldText.encodeText(field, options.hasEscapes()));
   }
 
-  /** Returns a cell as {@link Exporter} wrote it. */
+  /** Returns a cell as {@link Exporter} wrote it, unless the options convert its timestamp. */
   Cell parseExportedCell(String family, String qualifier, String timestamp, String value) {
     checkFamily(family);
     return new Cell(
         family,
         FieldText.encodeText(qualifier, /* hasEscapes= */ true),
-        InputRow.parseTimestamp(timestamp),
+        options.timestamps().requiresConversion()
+            ? timestampParser.parseMicros(timestamp)
+            : InputRow.parseTimestamp(timestamp),
         FieldText.encodeText(value, /* hasEscapes= */ true));
   }
 

@@ -34,7 +34,7 @@ record CsvHeader(
         .chars()
         .mapToObj(delimiter -> splitLine(lineNumber, line, (char) delimiter))
         .flatMap(Optional::stream)
-        .map(header -> header.matchNameCase(requiredNames))
+        .map(header -> header.matchRequiredNames(requiredNames))
         .filter(header -> header.names.containsAll(requiredNames))
         .max(Comparator.comparingInt(header -> header.names.size()));
   }
@@ -103,14 +103,27 @@ record CsvHeader(
     return field.replace('\u00A0', ' ').replace("\r\n", "\n").strip();
   }
 
-  /** Lets a name that differs only in case represent a required name that the header lacks. */
-  private CsvHeader matchNameCase(List<String> requiredNames) {
+  /** Returns the name by which options refer to the unnamed column at {@code index}. */
+  static String formatPositionalName(int index) {
+    return "column-" + (index + 1);
+  }
+
+  /**
+   * Lets a name that differs only in case, or the positional name of an unnamed column, represent a
+   * required name that the header lacks.
+   */
+  private CsvHeader matchRequiredNames(List<String> requiredNames) {
     List<String> missingNames =
         requiredNames.stream().filter(name -> !names.contains(name)).toList();
     return new CsvHeader(
         lineNumber,
         delimiter,
-        names.stream()
+        IntStream.range(0, names.size())
+            .mapToObj(
+                index ->
+                    names.get(index).isEmpty() && missingNames.contains(formatPositionalName(index))
+                        ? formatPositionalName(index)
+                        : names.get(index))
             .map(
                 name ->
                     missingNames.stream().filter(name::equalsIgnoreCase).findFirst().orElse(name))

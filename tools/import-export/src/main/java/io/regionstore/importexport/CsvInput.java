@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads CSV that has one row per record, or one cell per record as {@link Exporter} writes it. */
@@ -45,22 +46,31 @@ final class CsvInput {
   private final Map<String, Integer> indexesByName = new HashMap<>();
   private final List<ValueColumn> valueColumns = new ArrayList<>();
 
+  /** The number of leading columns without a name, which hold the row labels of pandas or R. */
+  private final int indexColumnCount;
+
+  private boolean hasSkippedIndexValue;
+
   private record ValueColumn(int index, ColumnMapping.Column column) {}
 
   private CsvInput(ColumnMapping mapping, CsvHeader header) {
     this.mapping = mapping;
     this.header = header;
+    this.indexColumnCount = (int) header.names().stream().takeWhile(String::isEmpty).count();
     Function<String, ColumnMapping.Column> resolver = mapping.createColumnResolver();
     for (int index = 0; index < header.names().size(); index++) {
       String name = header.names().get(index);
       if (name.isEmpty()) {
         continue;
       }
+      if (mapping.getSkippedColumns().contains(name) && !listFieldNames(mapping).contains(name)) {
+        continue;
+      }
       if (indexesByName.put(name, index) != null) {
         throw new IllegalArgumentException(
             "the header names the column %s twice".formatted(FieldText.quoteText(name)));
       }
-      if (!mapping.isExported() && !mapping.getRequiredColumns().contains(name)) {
+      if (!mapping.isExported() && mapping.isValueColumn(name)) {
         valueColumns.add(new ValueColumn(index, resolver.apply(name)));
       }
     }
@@ -74,13 +84,26 @@ final class CsvInput {
   static void readRecords(
       BufferedReader input, LineEndTracker lineEnd, ColumnMapping mapping, RowConsumer consumer)
       throws IOException {
-    CsvHeader header = findHeader(input, mapping.getRequiredColumns(), consumer);
-    new CsvInput(mapping, header).readBody(input, lineEnd, consumer);
+    var csv = new CsvInput(mapping, findHeader(input, mapping, consumer));
+    csv.readBody(input, lineEnd, consumer);
+    if (csv.hasSkippedIndexValue) {
+      consumer.reportNote(
+          "the first %d column(s) have no name, and were skipped as an index. Options can name the first one %s"
+              .formatted(csv.indexColumnCount, CsvHeader.formatPositionalName(0)));
+    }
+  }
+
+  /** Returns the columns that are read by name. */
+  private static List<String> listFieldNames(ColumnMapping mapping) {
+    return mapping.isExported() ? Exporter.CSV_COLUMNS : mapping.getRequiredColumns();
   }
 
   private static CsvHeader findHeader(
-      BufferedReader input, List<String> requiredColumns, RowConsumer consumer) throws IOException {
-    List<String> requiredNames = requiredColumns.isEmpty() ? Exporter.CSV_COLUMNS : requiredColumns;
+      BufferedReader input, ColumnMapping mapping, RowConsumer consumer) throws IOException {
+    List<String> requiredColumns = mapping.getRequiredColumns();
+    List<String> requiredNames =
+        Stream.concat(listFieldNames(mapping).stream(), mapping.getSkippedColumns().stream())
+            .toList();
     var titlesByLineNumber = new TreeMap<Long, String>();
     long lineNumber = 0;
     for (String line;
@@ -229,7 +252,10 @@ final class CsvInput {
     return new InputRow(lineNumber, mapping.createKey(getField), cells);
   }
 
-  /** Columns without a name are allowed, as spreadsheets save them, only while they are empty. */
+  /**
+   * After the index, columns without a name are allowed, as spreadsheets save them, only while they
+   * are empty.
+   */
   private void checkShape(List<String> fields) {
     List<String> names = header.names();
     if (header.isRepeatedBy(fields)) {
@@ -242,7 +268,10 @@ final class CsvInput {
             "it has %d of the header's %d fields, and lacks the column %s"
                 .formatted(fields.size(), names.size(), FieldText.quoteText(names.get(index))));
       }
-      if (!isNamed && index < fields.size() && !fields.get(index).isBlank()) {
+      boolean hasUnnamedValue = !isNamed && index < fields.size() && !fields.get(index).isBlank();
+      if (index < indexColumnCount) {
+        hasSkippedIndexValue |= hasUnnamedValue;
+      } else if (hasUnnamedValue) {
         throw new IllegalArgumentException(
             "the header has no name for field %d, which holds %s"
                 .formatted(index + 1, FieldText.quoteText(fields.get(index))));

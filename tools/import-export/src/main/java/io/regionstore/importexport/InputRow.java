@@ -19,6 +19,7 @@ record InputRow(long lineNumber, byte[] key, List<Cell> cells) {
       // The message below names the expected form.
     }
     throw new IllegalArgumentException(
-        "expected a timestamp in whole microseconds since 1970, got " + FieldText.quoteText(text));
+        "expected a timestamp in whole microseconds since 1970, got %s. For another form, give --timestamp-unit, --timestamp-format or --time-zone"
+            .formatted(FieldText.quoteText(text)));
   }
 }

@@ -15,8 +15,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one object per line: named fields, or a row as {@link Exporter} writes it. */
 final class JsonLinesInput {
@@ -31,10 +36,20 @@ final class JsonLinesInput {
                   .build())
           .build();
 
+  /** The parts of Jackson's messages that refer to its API. */
+  private static final Pattern API_REFERENCE =
+      Pattern.compile(
+          " \\((start marker|for \\w+ starting at|not recognized as one since|consider enabling).*|: enable `.*");
+
+  private static final Pattern NON_FINITE_NUMBER_ERROR =
+      Pattern.compile("[\\w-]+ token '([-+]?(?:NaN|Inf|Infinity))'", Pattern.CASE_INSENSITIVE);
+
   private final ColumnMapping mapping;
+  private final Set<String> unmatchedSkippedColumns;
 
   JsonLinesInput(ColumnMapping mapping) {
     this.mapping = mapping;
+    this.unmatchedSkippedColumns = new LinkedHashSet<>(mapping.getSkippedColumns());
   }
 
   void readRecords(BufferedReader input, RowConsumer consumer) throws IOException {
@@ -46,6 +61,9 @@ final class JsonLinesInput {
           && !consumer.acceptRecord(lineNumber, () -> parseLine(lineNumber, line))) {
         return;
       }
+    }
+    if (!unmatchedSkippedColumns.isEmpty()) {
+      consumer.reportNote("no record has the skipped column(s) " + unmatchedSkippedColumns);
     }
   }
 
@@ -71,28 +89,82 @@ final class JsonLinesInput {
           exception);
     } catch (JsonProcessingException exception) {
       throw new IllegalArgumentException(
-          "expected one JSON object per line: "
-              + FieldText.quoteText(
-                  exception.getOriginalMessage().replaceFirst(" \\(start marker.*", "")),
-          exception);
+          describeSyntaxError(exception.getOriginalMessage()), exception);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
   }
 
+  private static String describeSyntaxError(String parserMessage) {
+    Matcher number = NON_FINITE_NUMBER_ERROR.matcher(parserMessage);
+    return number.lookingAt()
+        ? "it has the number %1$s, which JSON does not allow. Write null for a missing value, or \"%1$s\" in quotes to store that text"
+            .formatted(number.group(1))
+        : "expected one JSON object per line: "
+            + FieldText.quoteText(API_REFERENCE.matcher(parserMessage).replaceFirst(""));
+  }
+
   private InputRow parseNamedFields(long lineNumber, JsonParser parser, String line)
       throws IOException {
     Map<String, String> fields = readFields(parser, line);
+    for (String name : mapping.getSkippedColumns()) {
+      if (fields.containsKey(name)) {
+        unmatchedSkippedColumns.remove(name);
+      } else if (findNestedField(line, name) != null) {
+        throw new IllegalArgumentException(
+            "--skip-columns cannot skip the nested field '%s', because nested JSON is stored whole. Skip its top-level field"
+                .formatted(name));
+      }
+    }
+    for (String name : mapping.getRequiredColumns()) {
+      String nestedValue = fields.containsKey(name) ? null : findNestedField(line, name);
+      if (nestedValue != null) {
+        fields.put(name, nestedValue);
+      }
+    }
     var cells = new ArrayList<Cell>();
     long timestampMicros = mapping.parseTimestamp(fields::get);
     Function<String, ColumnMapping.Column> resolver = mapping.createColumnResolver();
     fields.forEach(
         (name, value) -> {
-          if (!mapping.getRequiredColumns().contains(name)) {
+          if (mapping.isValueColumn(name)) {
             cells.add(mapping.createCell(resolver.apply(name), timestampMicros, value));
           }
         });
     return new InputRow(lineNumber, mapping.createKey(fields::get), cells);
+  }
+
+  /**
+   * Returns the scalar at {@code path} in {@code line}, or null. The path consists of field names
+   * and array indexes, joined with dots.
+   */
+  private static @Nullable String findNestedField(String line, String path) throws IOException {
+    if (!path.contains(".")) {
+      return null;
+    }
+    try (JsonParser parser = FACTORY.createParser(line)) {
+      parser.nextToken();
+      return findScalar(parser, path);
+    }
+  }
+
+  /** Searches the object or array that starts at the current token. A name may contain dots. */
+  private static @Nullable String findScalar(JsonParser parser, String path) throws IOException {
+    for (int index = 0; !parser.nextValue().isStructEnd(); index++) {
+      String name = parser.currentName() == null ? Integer.toString(index) : parser.currentName();
+      JsonToken token = parser.currentToken();
+      if (token.isScalarValue() && path.equals(name)) {
+        return token == JsonToken.VALUE_NULL ? null : parser.getText();
+      }
+      if (token.isStructStart() && path.startsWith(name + ".")) {
+        String value = findScalar(parser, path.substring(name.length() + 1));
+        if (value != null) {
+          return value;
+        }
+      }
+      parser.skipChildren();
+    }
+    return null;
   }
 
   private InputRow parseExportedRow(long lineNumber, JsonParser parser, String line)
@@ -115,6 +187,9 @@ final class JsonLinesInput {
                   getField(cell, "timestamp"),
                   getField(cell, "value")));
         }
+      } else if (mapping.getSkippedColumns().contains(name)) {
+        unmatchedSkippedColumns.remove(name);
+        parser.skipChildren();
       } else {
         throw new IllegalArgumentException(
             "give --key-columns, because an exported row has only the string 'key' and the array 'cells', not %s"

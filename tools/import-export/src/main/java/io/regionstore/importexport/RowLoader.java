@@ -65,7 +65,7 @@ final class RowLoader implements RowConsumer, AutoCloseable {
 
     PendingMutation(InputRow row) {
       lineNumber = row.lineNumber();
-      mutation = RowMutation.create(row.key());
+      mutation = createMutation(row.key());
     }
 
     /** Throws {@link InvalidRequestException} if the mutation would exceed its limit. */
@@ -85,7 +85,7 @@ final class RowLoader implements RowConsumer, AutoCloseable {
     hasRoundedServerTimestamps =
         definition.hasMillisecondTimestamps()
             && !options.isExport()
-            && options.timestampColumn() == null;
+            && options.timestampColumn().isEmpty();
     this.progress = progress;
     this.maxErrorCount = options.maxErrorCount();
     this.isExport = options.isExport();
@@ -132,6 +132,11 @@ final class RowLoader implements RowConsumer, AutoCloseable {
   Importer.Result getResult() {
     return new Importer.Result(
         Math.max(0, rowCount - failedWriteCount.get()), errorCount.get(), stopLineNumber);
+  }
+
+  /** {@link TimestampParser} checks the units, and an export is restored exactly. */
+  private static RowMutation createMutation(byte[] key) {
+    return RowMutation.create(key).allowAnyTimestamp();
   }
 
   /** Checks the whole record first, so that no part of a bad one is written. */
@@ -240,7 +245,7 @@ final class RowLoader implements RowConsumer, AutoCloseable {
         failedWriteCount.incrementAndGet();
       }
     }
-    part.mutation = RowMutation.create(key);
+    part.mutation = createMutation(key);
   }
 
   /** Returns once a new write gets a later millisecond timestamp than every earlier one. */

@@ -36,6 +36,8 @@ class ImporterTest {
         "\"van\", \"time\", \"depot\",\n\"v1\", \"5\", \"Süd\",\n",
         "van, time, depot,\nv1, 5, Süd,\n",
         "van,time, \"depot\"\nv1,5, \"Süd\"\n",
+        ",van,time,depot\n0,v1,5,Süd\n",
+        "\"\",\"\",\"van\",\"time\",\"depot\"\n\"a\",\"1\",\"v1\",5,\"Süd\"\n",
         "sep=;\nvan;time;depot\nv1;5;Süd\n",
         "Fleet report, May,,\n,,\n\nvan,time,depot\n\nv1,5,Süd\n,,\n \n",
         "\"van\",\"time\",\"depot\",,\n\"v1\",\"5\",\"Süd\",,\n",
@@ -114,7 +116,15 @@ class ImporterTest {
   void rejectsEscapedSeparatorInAKeyColumn() {
     var mapping =
         new ColumnMapping(
-            new ImportOptions(List.of("van", "time"), "", null, StandardCharsets.UTF_8, true, 100),
+            new ImportOptions(
+                List.of("van", "time"),
+                List.of(),
+                "",
+                "",
+                TimestampOptions.DEFAULT,
+                StandardCharsets.UTF_8,
+                true,
+                100),
             List.of("f"));
 
     assertThatThrownBy(() -> mapping.createKey(_ -> "a\\x23b"))
@@ -201,6 +211,96 @@ class ImporterTest {
         .hasMessageContaining(expectedText);
   }
 
+  @Test
+  void skipsColumnsByNameOrPosition() throws IOException {
+    readColumns("van,Driver,,speed,Driver\nv1,Kim,x,50,Lee\n", "van", "driver", "column-3");
+    readColumns("{\"van\":\"v2\",\"driver\":{\"id\":1},\"speed\":60}", "van", "driver");
+
+    assertThat(rows).containsExactly("v1 speed=50", "v2 speed=60");
+    assertThat(messages).isEmpty();
+  }
+
+  @Test
+  void storesNothingIfSkippedColumnIsMisspelledOrNested() throws IOException {
+    assertThatThrownBy(() -> readColumns("van,driver,speed\nv1,Kim,50\n", "van", "drivr"))
+        .hasMessageContaining("[van, drivr]");
+    readColumns("{\"van\":\"v2\",\"driver\":{\"id\":1}}", "van", "driver.id");
+
+    assertThat(rows).isEmpty();
+    assertThat(messages).singleElement().asString().contains("nested field 'driver.id'");
+  }
+
+  @Test
+  void takesKeyFromUnnamedIndexColumn() throws IOException {
+    readColumns(",speed\nv1,50\n", "column-1");
+
+    assertThat(rows).containsExactly("v1 speed=50");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          vehicle.vehicle.id | {"trip":{"id":"t"},"vehicle":{"label":[1],"id":"v1"}}
+          vehicle.1.id       | [{"id":"v0"},{"id":"v1"}]
+          vehicle.1.0        | [["v0"],["v1"]]
+          vehicle.host.name  | {"host":{},"host.name":"v1"}
+          """)
+  void takesKeyFromNestedFieldAndStoresItsParent(String keyColumn, String nestedJson)
+      throws IOException {
+    readColumns("{\"vehicle\":" + nestedJson + "}\n{\"vehicle\":null,\"a\":1}", keyColumn);
+
+    assertThat(rows).containsExactly("v1 vehicle=" + nestedJson);
+    assertThat(messages).containsExactly("2: the key column '" + keyColumn + "' has no value");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NaN", "Infinity", "-Infinity", "nan", "inf"})
+  void namesNumberThatJsonDoesNotAllow(String number) throws IOException {
+    readText("{\"van\":\"v\",\"time\":1,\"a\":[" + number + "]}");
+
+    assertThat(messages).singleElement().asString().startsWith("1: it has the number " + number);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "+1",
+        "/* c */ 1",
+        "01",
+        ".5",
+        "1.",
+        "'a'",
+        "1,",
+        "[1}",
+        "\"\t\"",
+        "\u001e1",
+        "None"
+      })
+  void omitsParserApiFromSyntaxError(String value) throws IOException {
+    readText("{\"van\":\"v\",\"time\":1,\"a\":" + value + "}");
+
+    assertThat(messages).singleElement().asString().doesNotContain("Feature", "enabl", "Source");
+  }
+
+  private void readColumns(String text, String keyColumn, String... skippedColumns)
+      throws IOException {
+    Importer.readRecords(
+        new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)),
+        new ImportOptions(
+            List.of(keyColumn),
+            List.of(skippedColumns),
+            "",
+            "",
+            TimestampOptions.DEFAULT,
+            StandardCharsets.UTF_8,
+            false,
+            100),
+        List.of("f"),
+        new RecordingConsumer(row -> rows.add(formatRow(row)), messages));
+  }
+
   private void readText(String text) throws IOException {
     readBytes(text.getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8);
   }
@@ -208,7 +308,15 @@ class ImporterTest {
   private void readBytes(byte[] bytes, Charset encoding) throws IOException {
     Importer.readRecords(
         new ByteArrayInputStream(bytes),
-        new ImportOptions(List.of("van", "time"), "", null, encoding, false, 100),
+        new ImportOptions(
+            List.of("van", "time"),
+            List.of(),
+            "",
+            "",
+            TimestampOptions.DEFAULT,
+            encoding,
+            false,
+            100),
         List.of("f"),
         new RecordingConsumer(row -> rows.add(formatRow(row)), messages));
   }

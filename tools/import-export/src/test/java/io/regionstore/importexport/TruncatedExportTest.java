@@ -89,7 +89,7 @@ class TruncatedExportTest {
     try {
       Importer.readRecords(
           new ByteArrayInputStream(bytes, 0, length),
-          new ImportOptions(keyColumns, "", null, StandardCharsets.UTF_8, false, 100),
+          ImportOptions.forKeyColumns(keyColumns),
           List.of("f"),
           new RecordingConsumer(
               row -> outcome.rows().add(ByteText.format(row.key()) + row.cells()),

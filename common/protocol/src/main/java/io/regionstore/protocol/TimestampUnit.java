@@ -1,0 +1,80 @@
+package io.regionstore.protocol;
+
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The unit of a time since 1970. The years 1980 to 2099 have disjoint ranges of numbers in the four
+ * units, so a number in one of them has a probable unit. See journal/timestamp-units.md.
+ */
+public enum TimestampUnit {
+  SECONDS("s", TimeUnit.SECONDS),
+  MILLISECONDS("ms", TimeUnit.MILLISECONDS),
+  MICROSECONDS("us", TimeUnit.MICROSECONDS),
+  NANOSECONDS("ns", TimeUnit.NANOSECONDS);
+
+  /** The start of 1980. As microseconds, its number of nanoseconds follows the year 9999. */
+  private static final long PROBABLE_START_SECONDS = 315_532_800L;
+
+  /** The start of 2100. */
+  private static final long PROBABLE_END_SECONDS = 4_102_444_800L;
+
+  private static final List<TimestampUnit> UNITS = List.of(values());
+
+  private final String symbol;
+  private final TimeUnit timeUnit;
+  private final long unitsPerSecond;
+
+  TimestampUnit(String symbol, TimeUnit timeUnit) {
+    this.symbol = symbol;
+    this.timeUnit = timeUnit;
+    this.unitsPerSecond = timeUnit.convert(1, TimeUnit.SECONDS);
+  }
+
+  /**
+   * Returns whether {@code timestamp} is a time from 1980 to 2099 in this unit. A power of two is a
+   * constant, and no time.
+   */
+  public boolean isProbableUnitOf(long timestamp) {
+    return timestamp >= PROBABLE_START_SECONDS * unitsPerSecond
+        && timestamp < PROBABLE_END_SECONDS * unitsPerSecond
+        && Long.bitCount(timestamp) > 1;
+  }
+
+  /** Returns the probable unit of {@code timestamp}, if it has one and that is not this unit. */
+  public Optional<TimestampUnit> findOtherProbableUnit(long timestamp) {
+    for (TimestampUnit unit : UNITS) {
+      if (unit != this && unit.isProbableUnitOf(timestamp)) {
+        return Optional.of(unit);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the predicate of an error message, such as "is probably in seconds (2027-...)". */
+  public String describeMismatch(long timestamp, TimestampUnit expectedUnit) {
+    return "is probably in %s (%s), not in %s"
+        .formatted(
+            name().toLowerCase(Locale.ROOT),
+            Instant.EPOCH.plus(timestamp, timeUnit.toChronoUnit()),
+            expectedUnit.name().toLowerCase(Locale.ROOT));
+  }
+
+  /** Drops the digits below a microsecond. Throws {@link ArithmeticException} on overflow. */
+  public long convertToMicros(BigDecimal timestamp) {
+    return timestamp
+        .multiply(BigDecimal.valueOf(timeUnit.toNanos(1), /* scale= */ 3))
+        .toBigInteger()
+        .longValueExact();
+  }
+
+  /** Returns the symbol that the command line takes. */
+  @Override
+  public String toString() {
+    return symbol;
+  }
+}

@@ -1,0 +1,19 @@
+# Timestamps in a wrong unit
+
+**Problem.** Under `max-versions=1:max-age=100d`, a put in nanoseconds succeeded, and so did an import of milliseconds with `--timestamp-unit s`. The cell dated from the year 58985, never expired, and hid every later write.
+
+**The rule.** The years 1980 to 2099 are four disjoint ranges of numbers in seconds, milliseconds, microseconds and nanoseconds. `TimestampUnit` names the range of a number.
+From 1980 on, nanoseconds exceed the year 9999 in microseconds, so that common sentinel stays valid. So do `Long.MAX_VALUE / 2`, and `Long.MAX_VALUE` minus a time in any unit.
+
+| where to check nanoseconds | result |
+| --- | --- |
+| On the server, as a limit on the distance to cluster time | Rejects sentinels, and depends on clocks that can be wrong |
+| On the server, by the range | An export can hold such cells, so its import would need a flag on each row of the wire format. Programs with the jar of 0.3.0 could not set it |
+| In `RowMutation`, by the range | Chosen. The gateway, the commands and the connectors all build one, and the exemption needs no protocol change |
+
+Seconds and milliseconds differ: a program may use them, or a counter that reaches their range, as version numbers. So the API rejects them only where the cell would expire at once, which only the server knows.
+`put` and `import` take a time since 1970 by definition, and reject all three units in every family. `import` compares the number with the declared unit before it converts it, so its error names the right option.
+
+**A wrong guess.** No deliberate timestamp was expected in the range of nanoseconds. The project's own export test uses `1L << 60`, which is July 2006. Powers of two are now exempt.
+
+**Not covered.** The client jar of 0.3.0 can still write nanoseconds. The gateway has no exemption. The time ranges of reads and deletes are not checked, since they must be able to name such cells to remove them.
