@@ -5,6 +5,7 @@ const assert = require('node:assert/strict');
 const {after, before, test} = require('node:test');
 const {connectToGateway} = require('../../../../../examples/node/connect');
 
+const INVALID_ARGUMENT = 3;
 const NOT_FOUND = 5;
 const instance = connectToGateway();
 const table = instance.table('node-checks');
@@ -71,6 +72,14 @@ test('reports the failed entry of a batch', async () => {
     return true;
   });
   assert.deepEqual(await readKeys({keys: ['valid', 'invalid']}), ['valid']);
+});
+
+test('does not retry an oversized request', async () => {
+  const entry = {key: 'oversized', data: {f: {q: Buffer.alloc(70 << 20)}}};
+  await assert.rejects(table.insert(entry), failure => {
+    assert.equal((failure.errors?.[0] ?? failure).code, INVALID_ARGUMENT);
+    return true;
+  });
 });
 
 test('administers the table', async () => {

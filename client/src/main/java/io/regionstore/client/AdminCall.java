@@ -1,7 +1,6 @@
 package io.regionstore.client;
 
 import io.regionstore.runtime.ErrorCode;
-import io.regionstore.runtime.StoreException;
 import java.util.concurrent.CompletableFuture;
 
 /** One administrative request with its retries. */
@@ -16,11 +15,6 @@ interface AdminCall<R> {
    * Fails the call if its caller no longer waits at {@code nowNanos}, and returns whether it did.
    */
   default boolean failIfAbandoned(CallerScope scope, long nowNanos) {
-    StoreException denial = scope.guard().findDenial();
-    if (denial != null) {
-      fail(denial.getCode(), Failures.getMessage(denial));
-      return true;
-    }
     String reason = scope.findEndReason(nowNanos);
     if (reason != null) {
       fail(ErrorCode.UNAVAILABLE, reason);

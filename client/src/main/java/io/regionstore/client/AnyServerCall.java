@@ -40,7 +40,7 @@ final class AnyServerCall<Q, R> implements AdminCall<R> {
         scope.withDeadlineAfter(
             context.options.operationTimeout(), context.loop.getMonotonicNanos());
     this.isWrite = isWrite;
-    this.method = isWrite ? method.withStrictTimeout() : method;
+    this.method = (isWrite ? method.withStrictTimeout() : method).withCaller(scope.identity());
     this.request = request;
     this.retryCause = "no response from " + context.directory.listServers();
   }

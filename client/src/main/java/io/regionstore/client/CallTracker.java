@@ -137,11 +137,13 @@ final class CallTracker {
                   call.operations.get(0).startNanos, call.deadlineNanos);
           Futures.handleOutcome(
               call.isWrite
-                  ? sendWrite(call, method, request, timeout)
+                  ? sendWrite(call, method.withCaller(router.identity), request, timeout)
                   : context.transport.call(
                       server,
-                      method.withMaxExtension(
-                          context.timing.getMaxExtension(timeout, call.deadlineNanos)),
+                      method
+                          .withCaller(router.identity)
+                          .withMaxExtension(
+                              context.timing.getMaxExtension(timeout, call.deadlineNanos)),
                       request,
                       timeout),
               response -> {

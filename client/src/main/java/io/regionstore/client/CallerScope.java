@@ -1,5 +1,6 @@
 package io.regionstore.client;
 
+import io.regionstore.rpc.CallerIdentity;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.Collections;
@@ -11,19 +12,23 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** How long a caller waits for its operations, within the client's operation timeout. */
-record CallerScope(OptionalLong deadlineNanos, BooleanSupplier cancellation, AttemptGuard guard) {
-  static final CallerScope UNLIMITED =
-      new CallerScope(OptionalLong.empty(), () -> false, AttemptGuard.NONE);
+/** Who calls, and how long it waits for its operations, within the client's operation timeout. */
+record CallerScope(
+    OptionalLong deadlineNanos,
+    BooleanSupplier cancellation,
+    CallerIdentity identity,
+    WriteSheddingPolicy sheddingPolicy) {
+  static final CallerScope UNLIMITED = createScope(CallerIdentity.SELF, WriteSheddingPolicy.NEVER);
 
-  CallerScope withGuard(AttemptGuard newGuard) {
-    return new CallerScope(deadlineNanos, cancellation, newGuard);
+  static CallerScope createScope(CallerIdentity identity, WriteSheddingPolicy sheddingPolicy) {
+    return new CallerScope(OptionalLong.empty(), () -> false, identity, sheddingPolicy);
   }
 
   CallerScope withDeadlineAfter(Duration timeout, long nowNanos) {
     long newDeadlineNanos =
         nowNanos + Math.min(Long.MAX_VALUE / 2, Math.max(0, TimeUnit.NANOSECONDS.convert(timeout)));
-    return new CallerScope(OptionalLong.of(limitDeadline(newDeadlineNanos)), cancellation, guard);
+    return new CallerScope(
+        OptionalLong.of(limitDeadline(newDeadlineNanos)), cancellation, identity, sheddingPolicy);
   }
 
   /**
@@ -33,7 +38,10 @@ record CallerScope(OptionalLong deadlineNanos, BooleanSupplier cancellation, Att
   <T> CompletableFuture<T> startCall(Function<CallerScope, CompletableFuture<T>> call) {
     var result = new CompletableFuture<T>();
     Futures.forward(
-        Futures.invoke(() -> call.apply(new CallerScope(deadlineNanos, result::isDone, guard))),
+        Futures.invoke(
+            () ->
+                call.apply(
+                    new CallerScope(deadlineNanos, result::isDone, identity, sheddingPolicy))),
         result);
     return result;
   }

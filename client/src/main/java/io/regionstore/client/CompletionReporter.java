@@ -3,6 +3,7 @@ package io.regionstore.client;
 import io.regionstore.protocol.CompletedOperations;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.CallerIdentity;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,9 +25,11 @@ final class CompletionReporter {
   }
 
   private final ClientContext context;
+  private final CallerIdentity identity;
   private final Map<Address, ServerState> statesByServer = new HashMap<>();
 
-  CompletionReporter(ClientContext context) {
+  CompletionReporter(ClientContext context, CallerIdentity identity) {
+    this.identity = identity;
     this.context = context;
   }
 
@@ -51,6 +54,7 @@ final class CompletionReporter {
             .setLastTimeNanos(range.lastTimeNanos())
             .build();
     CompletableFuture<?> unused =
-        context.transport.call(server, DataMethods.REPORT_COMPLETED_OPERATIONS, report, TIMEOUT);
+        context.transport.call(
+            server, DataMethods.REPORT_COMPLETED_OPERATIONS.withCaller(identity), report, TIMEOUT);
   }
 }

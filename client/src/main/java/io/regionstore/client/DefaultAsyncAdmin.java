@@ -25,6 +25,7 @@ import io.regionstore.protocol.SnapshotHandle;
 import io.regionstore.protocol.SnapshotPage;
 import io.regionstore.protocol.SplitRegionRequest;
 import io.regionstore.protocol.TableRequest;
+import io.regionstore.rpc.CallerIdentity;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.PeriodicTasks;
@@ -68,8 +69,9 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
     this.outstandingCalls = outstandingCalls;
   }
 
-  AsyncAdmin withGuard(AttemptGuard guard) {
-    return new DefaultAsyncAdmin(context, scope.withGuard(guard), outstandingCalls);
+  AsyncAdmin withCaller(CallerIdentity identity) {
+    return new DefaultAsyncAdmin(
+        context, CallerScope.createScope(identity, WriteSheddingPolicy.NEVER), outstandingCalls);
   }
 
   @Override

@@ -24,12 +24,12 @@ final class DefaultAsyncTable implements AsyncTable {
   private final TableWriter writer;
   private final CallerScope tableScope;
 
-  DefaultAsyncTable(String name, ClientContext context, BlockingCaller caller) {
-    this.context = context;
+  DefaultAsyncTable(TableRouter router, BlockingCaller caller) {
+    this.context = router.context;
     this.caller = caller;
-    this.router = new TableRouter(name, context);
+    this.router = router;
     this.writer = new TableWriter(router);
-    this.tableScope = CallerScope.UNLIMITED;
+    this.tableScope = CallerScope.createScope(router.identity, WriteSheddingPolicy.NEVER);
   }
 
   private DefaultAsyncTable(DefaultAsyncTable table, CallerScope tableScope) {
@@ -46,8 +46,8 @@ final class DefaultAsyncTable implements AsyncTable {
         this, tableScope.withDeadlineAfter(timeout, context.loop.getMonotonicNanos()));
   }
 
-  AsyncTable withGuard(AttemptGuard guard) {
-    return new DefaultAsyncTable(this, tableScope.withGuard(guard));
+  AsyncTable withSheddingPolicy(WriteSheddingPolicy sheddingPolicy) {
+    return new DefaultAsyncTable(this, CallerScope.createScope(router.identity, sheddingPolicy));
   }
 
   @Override
@@ -163,6 +163,10 @@ final class DefaultAsyncTable implements AsyncTable {
         scan.withSelection(scan.selection.withKeysOnly()),
         page -> rowCount.addAndGet(page.size()),
         rowCount::get);
+  }
+
+  SharedLocationCache getSharedLocations() {
+    return router.sharedLocations;
   }
 
   RowSetReader createRowSetReader() {

@@ -2,6 +2,7 @@ package io.regionstore.client;
 
 import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.protocol.NodeMethods;
+import io.regionstore.rpc.CallerIdentity;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
 import java.util.LinkedHashMap;
@@ -10,9 +11,15 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Wires the parts of one client together. Thread-safe. */
-final class DefaultClient implements GatewayClient {
+final class DefaultClient implements RegionStoreClient, GatewayClient {
   /** A table that has left the cache keeps working for callers that reference it. */
   static final int MAX_CACHED_TABLE_COUNT = 10_000;
+
+  /**
+   * Callers share no request, lookup, schema or failure, so none gets the result of another's
+   * rights.
+   */
+  private record TableKey(String name, CallerIdentity identity) {}
 
   private final ClientContext context;
   private final BlockingCaller caller;
@@ -20,7 +27,7 @@ final class DefaultClient implements GatewayClient {
   private final Runnable runtimeCloser;
 
   /** Least recently used first. Guarded by itself. */
-  private final Map<String, AsyncTable> tablesByName =
+  private final Map<TableKey, DefaultAsyncTable> tablesByKey =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
   /** {@code runtimeCloser} stops the event loop after its queued tasks, if the client owns it. */
@@ -39,12 +46,23 @@ final class DefaultClient implements GatewayClient {
 
   @Override
   public AsyncTable getAsyncTable(String name) {
-    synchronized (tablesByName) {
-      AsyncTable table =
-          tablesByName.computeIfAbsent(
-              name, unused -> new DefaultAsyncTable(name, context, caller));
-      if (tablesByName.size() > MAX_CACHED_TABLE_COUNT) {
-        tablesByName.remove(tablesByName.keySet().iterator().next());
+    return getCachedTable(name, CallerIdentity.SELF);
+  }
+
+  private DefaultAsyncTable getCachedTable(String name, CallerIdentity identity) {
+    var key = new TableKey(name, identity);
+    synchronized (tablesByKey) {
+      DefaultAsyncTable table = tablesByKey.get(key);
+      if (table == null) {
+        SharedLocationCache locations =
+            identity.equals(CallerIdentity.SELF)
+                ? new SharedLocationCache()
+                : getCachedTable(name, CallerIdentity.SELF).getSharedLocations();
+        table = new DefaultAsyncTable(new TableRouter(name, identity, context, locations), caller);
+        tablesByKey.put(key, table);
+        if (tablesByKey.size() > MAX_CACHED_TABLE_COUNT) {
+          tablesByKey.remove(tablesByKey.keySet().iterator().next());
+        }
       }
       return table;
     }
@@ -61,13 +79,14 @@ final class DefaultClient implements GatewayClient {
   }
 
   @Override
-  public AsyncTable getGuardedTable(String name, AttemptGuard guard) {
-    return ((DefaultAsyncTable) getAsyncTable(name)).withGuard(guard);
+  public AsyncTable getDelegatedTable(
+      String name, CallerIdentity identity, WriteSheddingPolicy sheddingPolicy) {
+    return getCachedTable(name, identity).withSheddingPolicy(sheddingPolicy);
   }
 
   @Override
-  public AsyncAdmin getGuardedAdmin(AttemptGuard guard) {
-    return admin.withGuard(guard);
+  public AsyncAdmin getDelegatedAdmin(CallerIdentity identity) {
+    return admin.withCaller(identity);
   }
 
   @Override

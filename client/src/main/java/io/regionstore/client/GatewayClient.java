@@ -1,23 +1,28 @@
 package io.regionstore.client;
 
 import io.regionstore.protocol.NodeHeartbeat;
+import io.regionstore.rpc.CallerIdentity;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
 import java.util.concurrent.CompletableFuture;
 
-/** What the Bigtable gateway needs beyond the client's API. Applications must not depend on it. */
-public interface GatewayClient extends RegionStoreClient {
+/**
+ * The client of the Bigtable gateway, which reaches tables only on behalf of a caller. Applications
+ * must not depend on it.
+ */
+public interface GatewayClient extends AutoCloseable {
   /** As {@link RegionStoreClient#create}. */
   static GatewayClient createClient(
       Environment environment, Transport transport, ClientOptions options) {
     return new DefaultClient(environment, transport, options, () -> {});
   }
 
-  /** Returns a view of a table whose operations consult {@code guard} before each attempt. */
-  AsyncTable getGuardedTable(String name, AttemptGuard guard);
+  /** Returns a table to whose operations the servers apply the rights of {@code identity}. */
+  AsyncTable getDelegatedTable(
+      String name, CallerIdentity identity, WriteSheddingPolicy sheddingPolicy);
 
-  /** As {@link #getGuardedTable}, for administrative calls. */
-  AsyncAdmin getGuardedAdmin(AttemptGuard guard);
+  /** As {@link #getDelegatedTable}, for administrative calls. */
+  AsyncAdmin getDelegatedAdmin(CallerIdentity identity);
 
   /** Returns a reader with the deadline of {@code table}, which must belong to this client. */
   RowSetReader createRowSetReader(AsyncTable table);
@@ -39,4 +44,7 @@ public interface GatewayClient extends RegionStoreClient {
    * which forward it to the coordinators. Called on the event loop.
    */
   void sendHeartbeat(NodeHeartbeat heartbeat);
+
+  @Override
+  void close();
 }

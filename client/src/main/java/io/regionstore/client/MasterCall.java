@@ -75,7 +75,7 @@ final class MasterCall<Q, R> implements AdminCall<R> {
     this.context = context;
     this.scope = scope;
     this.kind = kind;
-    this.method = method;
+    this.method = method.withCaller(scope.identity());
     this.request = request;
     this.startNanos = context.loop.getMonotonicNanos();
     this.retryCause = "no active master is known from " + context.directory.listServers();

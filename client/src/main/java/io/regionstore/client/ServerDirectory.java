@@ -8,6 +8,7 @@ import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.LocateResponse;
 import io.regionstore.protocol.NodeWaitList;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.CallerIdentity;
 import io.regionstore.rpc.ClusterTransport;
 import io.regionstore.rpc.ConnectTimeoutException;
 import io.regionstore.rpc.RpcMethod;
@@ -119,25 +120,26 @@ final class ServerDirectory {
     return callAnyServer(listServers(), AdminMethods.LIST_NODE_WAITS, Empty.getDefaultInstance());
   }
 
-  CompletableFuture<LocateResponse> locate(LocateRequest request) {
+  CompletableFuture<LocateResponse> locate(LocateRequest request, CallerIdentity identity) {
     if (!hasReachedCluster) {
-      return fetchClusterInfo().thenCompose(unused -> locate(request));
+      return fetchClusterInfo().thenCompose(unused -> locate(request, identity));
     }
     refreshIfOlderThan(MAX_REFRESH_INTERVAL_NANOS);
+    RpcMethod<LocateRequest, LocateResponse> method = locateMethod.withCaller(identity);
     if (lookupServers.size() < 2) {
-      return callAnyServer(listServers(), locateMethod, request);
+      return callAnyServer(listServers(), method, request);
     }
     // Slow region servers indicate a stampede, which must not be redirected to the masters.
-    return callAnyServer(lookupServers, locateMethod, request)
+    return callAnyServer(lookupServers, method, request)
         .exceptionallyCompose(
             failure ->
                 StoreException.getCode(failure) == ErrorCode.UNAVAILABLE
-                    ? callAnyServer(options.seeds(), locateMethod, request)
+                    ? callAnyServer(options.seeds(), method, request)
                     : CompletableFuture.failedFuture(failure));
   }
 
   /** Asks the active master, whose response is never stale. */
-  CompletableFuture<LocateResponse> locateAtMaster(LocateRequest request) {
+  CompletableFuture<LocateResponse> locateAtMaster(LocateRequest request, CallerIdentity identity) {
     return fetchClusterInfo()
         .thenCompose(
             info ->
@@ -145,7 +147,7 @@ final class ServerDirectory {
                     ? Futures.fail(ErrorCode.UNAVAILABLE, "no active master is known")
                     : transport.call(
                         Address.parse(info.getMasterAddress()),
-                        locateMethod,
+                        locateMethod.withCaller(identity),
                         request,
                         CALL_TIMEOUT));
   }

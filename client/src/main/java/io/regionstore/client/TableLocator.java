@@ -163,7 +163,7 @@ final class TableLocator {
     Futures.handleOutcome(
         context
             .directory
-            .locate(request)
+            .locate(request, router.identity)
             .thenApply(
                 response -> {
                   boolean hasChanged = adoptResponse(response, sentNanos);
@@ -227,8 +227,8 @@ final class TableLocator {
     }
     boolean hasChanged = order > 0;
     if (hasChanged) {
-      if (schema != null && schema.getTableId() != received.getTableId()) {
-        cache = new LocationCache();
+      if (schema == null || schema.getTableId() != received.getTableId()) {
+        cache = router.sharedLocations.getCache(received.getTableId());
       }
       schema = new Schema(received);
     }
@@ -270,11 +270,11 @@ final class TableLocator {
     olderSinceNanos = OptionalLong.empty();
     Schema checkedSchema = schema;
     Futures.handleOutcome(
-        context.directory.locateAtMaster(request),
+        context.directory.locateAtMaster(request, router.identity),
         current -> {
           if (schema == checkedSchema && isOlderThanCache(current)) {
             schema = null;
-            cache = new LocationCache();
+            router.sharedLocations.discardCache();
             adoptResponse(current, nowNanos);
           }
         },

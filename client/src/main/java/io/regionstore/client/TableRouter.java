@@ -2,15 +2,15 @@ package io.regionstore.client;
 
 import io.regionstore.protocol.ByteText;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.CallerIdentity;
 import io.regionstore.runtime.ErrorCode;
-import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries each {@link Operation} of one table from its start to exactly one outcome.
+ * Carries each {@link Operation} of one table and caller from its start to exactly one outcome.
  *
  * <p>An unfinished operation waits for a lookup, a response or a backoff timer, and each of those
  * ends in {@link #route}, {@link #finish} or {@link #fail}. One timer per table enforces the
@@ -21,6 +21,8 @@ final class TableRouter {
   private static final String CANCELLED_MESSAGE = "the operation was cancelled";
 
   final String tableName;
+  final CallerIdentity identity;
+  final SharedLocationCache sharedLocations;
   final ClientContext context;
   final TableLocator locator;
   final CallTracker calls;
@@ -35,7 +37,13 @@ final class TableRouter {
   private final TimeoutFailures timeoutFailures;
   private final long timeoutNanos;
 
-  TableRouter(String tableName, ClientContext context) {
+  TableRouter(
+      String tableName,
+      CallerIdentity identity,
+      ClientContext context,
+      SharedLocationCache sharedLocations) {
+    this.identity = identity;
+    this.sharedLocations = sharedLocations;
     this.tableName = tableName;
     this.context = context;
     this.timeoutNanos = context.options.operationTimeout().toNanos();
@@ -48,7 +56,7 @@ final class TableRouter {
     this.scanCoalescer =
         new ReadCoalescer<>(
             context.loop, new ScanSender(this, /* maxPageBytes= */ 0)::sendCoalescedReads);
-    this.completionReporter = new CompletionReporter(context);
+    this.completionReporter = new CompletionReporter(context, identity);
   }
 
   void start(Operation operation) {
@@ -72,7 +80,7 @@ final class TableRouter {
 
   /** Makes the next attempt of {@code operation}, after a lookup if it needs one. */
   void route(Operation operation) {
-    if (operation.isFinished || failIfDenied(operation)) {
+    if (operation.isFinished) {
       return;
     }
     Schema schema = locator.getSchema();
@@ -143,7 +151,7 @@ final class TableRouter {
     } else if (nowNanos - operation.deadlineNanos >= 0) {
       failAsExpired(operation);
     }
-    return operation.isFinished || failIfDenied(operation);
+    return operation.isFinished;
   }
 
   /** Ends the unfinished {@code operation}, which cannot complete by its deadline. */
@@ -160,14 +168,6 @@ final class TableRouter {
     }
   }
 
-  private boolean failIfDenied(Operation operation) {
-    StoreException denial = operation.scope.guard().findDenial();
-    if (denial != null) {
-      fail(operation, denial.getCode(), Failures.getMessage(denial));
-    }
-    return denial != null;
-  }
-
   /** An ambiguous write continues, since only a retry can determine its outcome. */
   private boolean shouldShed(Operation operation, @Nullable Address owner) {
     if (!operation.isWrite()
@@ -179,7 +179,7 @@ final class TableRouter {
     long nowNanos = context.loop.getMonotonicNanos();
     long sinceNanos = operation.unavailableSinceNanos.orElse(nowNanos);
     operation.unavailableSinceNanos = OptionalLong.of(sinceNanos);
-    return operation.scope.guard().shouldShedWrite(nowNanos - sinceNanos);
+    return operation.scope.sheddingPolicy().shouldShedWrite(nowNanos - sinceNanos);
   }
 
   private void sendAttempt(Operation operation, Schema schema, Address owner) {

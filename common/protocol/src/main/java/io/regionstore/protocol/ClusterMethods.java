@@ -2,6 +2,7 @@ package io.regionstore.protocol;
 
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UInt64Value;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.TrafficClass;
 
@@ -16,6 +17,10 @@ public final class ClusterMethods {
   /** Succeeds only on the active master, after a read barrier on its log. */
   public static final RpcMethod<Empty, Empty> PROBE_MASTER =
       defineMethod(202, "ProbeMaster", Empty.parser(), Empty.parser());
+
+  /** Returns once the master and each unfenced region server have read the stored policy. */
+  public static final RpcMethod<Empty, Empty> PROPAGATE_POLICY =
+      defineMethod(250, "PropagatePolicy", Empty.parser(), Empty.parser());
 
   // Served by region servers.
   public static final RpcMethod<HeartbeatRequest, HeartbeatResponse> HEARTBEAT =
@@ -35,6 +40,10 @@ public final class ClusterMethods {
       defineMethod(216, "HandOver", HandOverRequest.parser(), Empty.parser());
   public static final RpcMethod<MergeRegionsRequest, Empty> MERGE_HOSTED =
       defineMethod(230, "MergeHosted", MergeRegionsRequest.parser(), Empty.parser());
+
+  /** Returns once the incarnation with the given id has read the stored policy. */
+  public static final RpcMethod<UInt64Value, Empty> REFRESH_POLICY =
+      defineMethod(251, "RefreshPolicy", UInt64Value.parser(), Empty.parser());
 
   /** A region server asks the master which file a client may read for a backup. */
   public static final RpcMethod<SnapshotFileHandle, FileReference> GET_SNAPSHOT_FILE =

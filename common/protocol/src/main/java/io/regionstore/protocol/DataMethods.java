@@ -71,7 +71,13 @@ public final class DataMethods {
   public static final RpcMethod<DeleteRangeRequest, DeleteRangeResponse> DELETE_RANGE =
       defineMethod(9, "DeleteRange", DeleteRangeRequest.parser(), DeleteRangeResponse.parser());
 
+  private static final int MAX_METHOD_ID = 99;
+
   private DataMethods() {}
+
+  public static boolean isDataMethod(int methodId) {
+    return methodId <= MAX_METHOD_ID;
+  }
 
   private static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> defineRead(
       int id, String name, FieldLimitCodec<Q> requestCodec, Parser<R> responseParser) {

@@ -1,8 +1,10 @@
 package io.regionstore.rpc;
 
 import io.regionstore.runtime.ErrorCode;
+import java.net.ProtocolException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Decides what the authenticated peer of one connection may call. Confined to the event loop. */
 public interface CallGuard {
@@ -13,15 +15,25 @@ public interface CallGuard {
         public void checkMethod(int methodId) {}
 
         @Override
+        public CallGuard createDelegatedGuard(CallerIdentity identity) {
+          return this;
+        }
+
+        @Override
         public <Q, R> CompletableFuture<R> invokeHandler(
             RpcMethod<Q, R> method, Q request, Function<Q, CompletableFuture<R>> handler) {
           return handler.apply(request);
         }
       };
 
-  /** Returns the name of an authenticated client, or an empty string. */
-  default String getClientName() {
-    return "";
+  /** Returns the client whose rights apply, or else {@link CallerIdentity#SELF}. */
+  default CallerIdentity getIdentity() {
+    return CallerIdentity.SELF;
+  }
+
+  /** Returns the guard of the calls that the peer makes on behalf of {@code identity}. */
+  default CallGuard createDelegatedGuard(CallerIdentity identity) throws ProtocolException {
+    throw new ProtocolException("only the holder of a server credential may state a caller");
   }
 
   /** Throws a {@code StoreException} to reject a call before its request is decoded. */
@@ -31,6 +43,11 @@ public interface CallGuard {
    * Called after {@link #checkMethod} has rejected a call of the peer {@code callerDescription}.
    */
   default void recordDenial(String callerDescription, int methodId, ErrorCode errorCode) {}
+
+  /** Returns what {@link #invokeHandler} must wait for, or null. It may complete on any thread. */
+  default @Nullable CompletableFuture<Void> prepareCall(int methodId) {
+    return null;
+  }
 
   /** Returns the part of the result of {@code handler} that the peer may see, or throws. */
   <Q, R> CompletableFuture<R> invokeHandler(

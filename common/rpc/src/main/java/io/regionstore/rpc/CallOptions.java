@@ -11,16 +11,26 @@ import java.time.Duration;
  * @param maxExtension how much longer than its timeout the caller waits while the request, the
  *     response, or a frame ahead of them is in transit and advances
  * @param transitAllowance the transit time that a strict timeout does not count
+ * @param caller whose rights the server applies to the call
  */
 public record CallOptions(
-    long clusterId, boolean hasStrictTimeout, Duration maxExtension, Duration transitAllowance) {
+    long clusterId,
+    boolean hasStrictTimeout,
+    Duration maxExtension,
+    Duration transitAllowance,
+    CallerIdentity caller) {
   public static final long NO_CLUSTER_ID = 0;
 
   /** Marks a call for a cluster of release 0.2.0 or earlier. Later servers reject it. */
   public static final long OLD_RELEASE_CLUSTER_ID = -1;
 
   public static final CallOptions DEFAULT =
-      new CallOptions(NO_CLUSTER_ID, /* hasStrictTimeout= */ false, Duration.ZERO, Duration.ZERO);
+      new CallOptions(
+          NO_CLUSTER_ID,
+          /* hasStrictTimeout= */ false,
+          Duration.ZERO,
+          Duration.ZERO,
+          CallerIdentity.SELF);
 
   boolean requiresClusterIdCheck() {
     return clusterId != NO_CLUSTER_ID && clusterId != OLD_RELEASE_CLUSTER_ID;

@@ -71,6 +71,10 @@ final class ClientConnection extends Connection {
   private PeerClock peerClock = new PeerClock();
   private State state = State.CONNECTING;
   private long callCount;
+
+  /** Null before the first call of the stream. */
+  private @Nullable CallerIdentity sentCaller;
+
   private long sentClusterId = CallOptions.NO_CLUSTER_ID;
 
   /**
@@ -387,6 +391,7 @@ final class ClientConnection extends Connection {
     if (mayIgnoreClusterId && options.requiresClusterIdCheck()) {
       deferCallsUntilReleaseIsKnown();
     }
+    writeCaller(options.caller());
     if (options.clusterId() != sentClusterId) {
       writeControlFrame(getCallWriter(), WireFormat.SET_CLUSTER_ID, options.clusterId());
       sentClusterId = options.clusterId();
@@ -404,6 +409,26 @@ final class ClientConnection extends Connection {
           WireFormat.SET_CALL_TIME,
           callNanos + options.transitAllowance().toNanos());
     }
+  }
+
+  private void writeCaller(CallerIdentity caller) {
+    boolean isImplied =
+        sentCaller == null
+            ? caller.equals(CallerIdentity.SELF)
+                && (tls == null
+                    || !tls.hasServerCredential()
+                    || route.version() != WireFormat.VERSION)
+            : caller.equals(sentCaller);
+    if (!isImplied) {
+      getCallWriter()
+          .writeFrame(
+              WireFormat.REQUEST,
+              WireFormat.SET_CALLER,
+              WireFormat.CONTROL_CALL_ID,
+              WireFormat.CALLER_CODEC,
+              caller);
+    }
+    sentCaller = caller;
   }
 
   private static void writeControlFrame(FrameWriter output, int methodId, long value) {
@@ -440,6 +465,7 @@ final class ClientConnection extends Connection {
     if (tls != null && channel.isActive() && nowNanos < handshakeDeadlineNanos) {
       writer.resetStream();
       peerClock = new PeerClock();
+      sentCaller = null;
       sentClusterId = CallOptions.NO_CLUSTER_ID;
       connectDeadlineNanos = nowNanos + CONNECT_TIMEOUT.toNanos();
       earliestDeadlineNanos = connectDeadlineNanos;

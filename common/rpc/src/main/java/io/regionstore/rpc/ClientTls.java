@@ -16,10 +16,16 @@ import javax.net.ssl.SSLException;
 final class ClientTls {
   private final Credential credential;
   private final SslContext context;
+  private final boolean hasServerCredential;
 
   ClientTls(Credential credential) {
     this.credential = credential;
+    this.hasServerCredential = credential.isServerCertificate(credential.getCertificate());
     this.context = credential.buildContext(credential.configureClient());
+  }
+
+  boolean hasServerCredential() {
+    return hasServerCredential;
   }
 
   SslHandler createHandler(Channel channel) {

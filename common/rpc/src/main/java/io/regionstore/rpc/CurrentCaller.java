@@ -16,13 +16,20 @@ import org.jspecify.annotations.Nullable;
  * The peer whose request the current thread is passing to a handler.
  *
  * @param description {@code [NAME@]HOST:PORT}, which identifies the connection
+ * @param identity the client, also behind a gateway. {@link CallerIdentity#SELF} for a server, and
+ *     without TLS
  * @param clusterId see {@link CallOptions#clusterId}
  * @param startNanos the monotonic time of this process from which the timeout counts
  * @param timeoutNanos how long the peer waits for the response, or {@link #NO_TIMEOUT}
  * @param arrays holds the arrays that the response may refer to, until the transport has encoded it
  */
 public record CurrentCaller(
-    String description, long clusterId, long startNanos, long timeoutNanos, ArrayScope arrays) {
+    String description,
+    CallerIdentity identity,
+    long clusterId,
+    long startNanos,
+    long timeoutNanos,
+    ArrayScope arrays) {
   public static final long NO_TIMEOUT = Long.MAX_VALUE;
 
   /** Part of the protocol: it distinguishes an expired request from an unavailable server. */
@@ -30,7 +37,8 @@ public record CurrentCaller(
       "the request's timeout passed before the server could start it";
 
   private static final CurrentCaller NONE =
-      new CurrentCaller("", CallOptions.NO_CLUSTER_ID, 0, NO_TIMEOUT, ArrayScope.UNPOOLED);
+      new CurrentCaller(
+          "", CallerIdentity.SELF, CallOptions.NO_CLUSTER_ID, 0, NO_TIMEOUT, ArrayScope.UNPOOLED);
   private static final FastThreadLocal<CurrentCaller> CURRENT = new FastThreadLocal<>();
 
   /**

@@ -59,7 +59,8 @@ public record RpcMethod<Q, R>(
             options.clusterId(),
             /* hasStrictTimeout= */ true,
             options.maxExtension(),
-            transitAllowance));
+            transitAllowance,
+            options.caller()));
   }
 
   /** See {@link CallOptions#maxExtension}. */
@@ -69,7 +70,21 @@ public record RpcMethod<Q, R>(
             options.clusterId(),
             options.hasStrictTimeout(),
             maxExtension,
-            options.transitAllowance()));
+            options.transitAllowance(),
+            options.caller()));
+  }
+
+  /** See {@link CallOptions#caller}. */
+  public RpcMethod<Q, R> withCaller(CallerIdentity caller) {
+    return caller.equals(options.caller())
+        ? this
+        : withOptions(
+            new CallOptions(
+                options.clusterId(),
+                options.hasStrictTimeout(),
+                options.maxExtension(),
+                options.transitAllowance(),
+                caller));
   }
 
   RpcMethod<Q, R> withClusterId(long clusterId) {
@@ -78,6 +93,7 @@ public record RpcMethod<Q, R>(
             clusterId,
             options.hasStrictTimeout(),
             options.maxExtension(),
-            options.transitAllowance()));
+            options.transitAllowance(),
+            options.caller()));
   }
 }

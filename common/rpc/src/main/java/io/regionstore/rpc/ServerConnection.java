@@ -13,7 +13,9 @@ import io.regionstore.runtime.StoreException;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,6 +60,9 @@ final class ServerConnection extends Connection {
   private @Nullable String callerDescription;
 
   /** Null on a TLS port until the peer has been authenticated. */
+  private @Nullable CallGuard peerGuard;
+
+  /** {@link #peerGuard}, or the guard of the caller that the peer has stated last. */
   private @Nullable CallGuard guard;
 
   ServerConnection(
@@ -67,7 +72,8 @@ final class ServerConnection extends Connection {
     this.waitingRequest = new WaitingRequest(this, memory.waitingRequests());
     this.server = server;
     this.tls = tls;
-    this.guard = tls == null ? CallGuard.UNRESTRICTED : null;
+    this.peerGuard = tls == null ? CallGuard.UNRESTRICTED : null;
+    this.guard = peerGuard;
     writer.setWriteListener(
         () -> {
           recordProgress();
@@ -81,7 +87,8 @@ final class ServerConnection extends Connection {
       return;
     }
     if (handshake.isSuccess()) {
-      guard = tls.createGuard(channel);
+      peerGuard = tls.createGuard(channel);
+      guard = peerGuard;
       writer.sendPreamble();
     } else if (handshake.cause() instanceof SSLException failure) {
       LOGGER.warn(
@@ -105,7 +112,7 @@ final class ServerConnection extends Connection {
   @Override
   public boolean admitFrame(int type, int methodId, long callId, int bodyBytes)
       throws ProtocolException {
-    checkHeader(type, callId, bodyBytes);
+    checkHeader(type, methodId, callId, bodyBytes);
     if (callId == WireFormat.CONTROL_CALL_ID) {
       return true;
     }
@@ -132,7 +139,7 @@ final class ServerConnection extends Connection {
   @Override
   public void handleFrame(int type, int methodId, long callId, ByteBuf body)
       throws ProtocolException {
-    checkHeader(type, callId, body.readableBytes());
+    checkHeader(type, methodId, callId, body.readableBytes());
     waitingRequest.endWait();
     OptionalLong callNanos = nextCallNanos;
     nextCallNanos = OptionalLong.empty();
@@ -146,13 +153,16 @@ final class ServerConnection extends Connection {
     }
   }
 
-  private static void checkHeader(int type, long callId, int bodyBytes) throws ProtocolException {
+  private static void checkHeader(int type, int methodId, long callId, int bodyBytes)
+      throws ProtocolException {
     if (type != WireFormat.REQUEST || callId == WireFormat.CONNECTION_CALL_ID) {
       throw new ProtocolException(
           "expected a request frame, got type=%d callId=%d".formatted(type, callId));
     }
-    if (callId == WireFormat.CONTROL_CALL_ID && bodyBytes != Long.BYTES) {
-      throw new ProtocolException("expected a control frame of 8 bytes, got " + bodyBytes);
+    int maxBytes = methodId == WireFormat.SET_CALLER ? WireFormat.MAX_CONTROL_BYTES : Long.BYTES;
+    if (callId == WireFormat.CONTROL_CALL_ID && (bodyBytes < Long.BYTES || bodyBytes > maxBytes)) {
+      throw new ProtocolException(
+          "expected a control frame of 8 to %d bytes, got %d".formatted(maxBytes, bodyBytes));
     }
   }
 
@@ -193,6 +203,11 @@ final class ServerConnection extends Connection {
   }
 
   private void handleControlFrame(int methodId, ByteBuf body) throws ProtocolException {
+    if (methodId == WireFormat.SET_CALLER) {
+      guard = requireNonNull(peerGuard).createDelegatedGuard(WireFormat.CALLER_CODEC.decode(body));
+      callerDescription = null;
+      return;
+    }
     long value = WireFormat.LONG_CODEC.decode(body);
     switch (methodId) {
       case WireFormat.SET_CLUSTER_ID -> callerClusterId = value;
@@ -307,6 +322,7 @@ final class ServerConnection extends Connection {
     var caller =
         new CurrentCaller(
             describeCaller(),
+            requireNonNull(guard).getIdentity(),
             callerClusterId,
             // A transit allowance can put the call time in the future.
             nowNanos + Math.min(0, callNanos.orElse(nowNanos) - nowNanos),
@@ -325,9 +341,7 @@ final class ServerConnection extends Connection {
     }
     runningCallCount++;
     try {
-      caller
-          .invokeHandler(
-              () -> requireNonNull(guard).invokeHandler(method, request, endpoint.handler()))
+      invokeGuardedHandler(requireNonNull(guard), caller, endpoint, request)
           .whenComplete(
               (response, failure) -> finishCall(method, callId, arrays, response, failure));
     } catch (RuntimeException | Error failure) {
@@ -335,11 +349,26 @@ final class ServerConnection extends Connection {
     }
   }
 
+  private <Q, R> CompletableFuture<R> invokeGuardedHandler(
+      CallGuard callGuard, CurrentCaller caller, RpcServer.Endpoint<Q, R> endpoint, Q request) {
+    Supplier<CompletableFuture<R>> handler =
+        () -> callGuard.invokeHandler(endpoint.method(), request, endpoint.handler());
+    CompletableFuture<Void> preparation = callGuard.prepareCall(endpoint.method().id());
+    return preparation == null
+        ? caller.invokeHandler(handler)
+        : preparation.thenComposeAsync(
+            unused ->
+                caller.isExpired(System.nanoTime())
+                    ? CompletableFuture.failedFuture(CurrentCaller.createExpiryError())
+                    : caller.invokeHandler(handler),
+            channel.eventLoop());
+  }
+
   private String describeCaller() {
     if (callerDescription == null) {
       callerDescription =
           CurrentCaller.describePeer(
-              requireNonNull(guard).getClientName(), channel.remoteAddress());
+              requireNonNull(guard).getIdentity().clientName(), channel.remoteAddress());
     }
     return callerDescription;
   }

@@ -28,8 +28,8 @@ import java.util.concurrent.TimeUnit;
  * id 0 is the last frame of a connection, and its code is {@code UNAVAILABLE} only if the server
  * handled none of the connection's requests.
  *
- * <p>Requests with {@link #CONTROL_CALL_ID} configure the connection. Each has one int64 as its
- * body. Versions 0.1 and 0.2 send none, and respond to each with an error.
+ * <p>Requests with {@link #CONTROL_CALL_ID} configure the connection. Each but the last has one
+ * int64 as its body. Versions 0.1 and 0.2 send none, and respond to each with an error.
  *
  * <pre>
  * method id             body                                              response
@@ -37,6 +37,7 @@ import java.util.concurrent.TimeUnit;
  * 901 READ_CLOCK        0                                                 monotonic nanoseconds
  * 902 SET_CLOCK_OFFSET  at most the server's clock minus the client's     none
  * 903 SET_CALL_TIME     the client's clock at the call in the next frame     none
+ * 905 SET_CALLER        expiryMillis:int64 clientName, of later requests  none
  * </pre>
  *
  * <p>The call time includes the {@link CallOptions#transitAllowance}. After each second in which it
@@ -47,7 +48,8 @@ import java.util.concurrent.TimeUnit;
  * <p>Inside TLS, the server sends its preamble when it has accepted the client's certificate, and
  * the client sends nothing before that. So a failed handshake leaves no call with an unknown
  * outcome. A TLS port responds to a plaintext client with an {@code UNAUTHENTICATED} connection
- * error.
+ * error. The holder of a server credential states a {@link CallerIdentity} before its first call
+ * outside the {@link ServerProtocol}.
  */
 final class WireFormat {
   static final int MAGIC = 0x52475354;
@@ -71,6 +73,23 @@ final class WireFormat {
   static final int SET_CLOCK_OFFSET = 902;
   static final int SET_CALL_TIME = 903;
   static final int REPORT_PROGRESS = 904;
+  static final int SET_CALLER = 905;
+
+  static final int MAX_CONTROL_BYTES = 512;
+
+  static final Codec<CallerIdentity> CALLER_CODEC =
+      new Codec<>() {
+        @Override
+        public void encode(CallerIdentity caller, ByteBuf output) {
+          TEXT_CODEC.encode(caller.clientName(), output.writeLong(caller.expiryMillis()));
+        }
+
+        @Override
+        public CallerIdentity decode(ByteBuf input) {
+          long expiryMillis = input.readLong();
+          return new CallerIdentity(TEXT_CODEC.decode(input), expiryMillis);
+        }
+      };
 
   static final Codec<Long> LONG_CODEC =
       new Codec<>() {

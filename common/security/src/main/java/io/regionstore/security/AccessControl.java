@@ -1,27 +1,25 @@
 package io.regionstore.security;
 
-import static java.util.concurrent.CompletableFuture.failedFuture;
-
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.CoordinatorSettings;
-import io.regionstore.rpc.AuditLog;
 import io.regionstore.rpc.CallGuard;
+import io.regionstore.rpc.CallerIdentity;
 import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
-import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.PeriodicTasks;
+import io.regionstore.runtime.PolicyRefresher;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
-import io.regionstore.security.PolicyStore.VersionedPolicy;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -29,29 +27,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One process's view of who may do what. It keeps a copy of the stored policy, which it refreshes
- * periodically, so that a check is a hash lookup. While the coordinators are unreachable, the last
- * copy stays in force. The event loop writes the copy, and any thread may read it.
+ * One process's view of who may do what. It keeps a copy of the stored policy, which a {@link
+ * PolicyReader} refreshes, so that a check is a hash lookup. While the coordinators are
+ * unreachable, the last copy stays in force. The event loop writes the copy, and any thread may
+ * read it.
  */
 public final class AccessControl {
   private static final Logger LOGGER = LoggerFactory.getLogger(AccessControl.class);
 
-  /** Less than every stored version, so a process that reports it confirms no change. */
-  public static final long UNKNOWN_VERSION = -1;
-
-  /** The delay after a failed read. */
-  private static final Duration READ_ALLOWANCE = Duration.ofMillis(500);
-
-  /** How long a change waits, beyond the refresh interval, for every process to enforce it. */
-  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration COPY_FETCH_INTERVAL = Duration.ofMillis(500);
 
   private record Snapshot(Policy policy, Map<String, ClientRights> rightsByClientName) {}
 
   private final Environment environment;
   private final Credential credential;
-  private final PolicyStore store;
-  private final PolicyEnforcers enforcers;
-  private final Duration refreshInterval;
+  private final PolicyReader reader;
   private final Settings settings;
   private volatile @Nullable Snapshot snapshot;
 
@@ -60,41 +50,36 @@ public final class AccessControl {
 
   private volatile LongFunction<@Nullable String> tableNameFinder = _ -> null;
 
-  /** Present once this process has registered, which precedes {@link #snapshot}. */
-  private volatile OptionalLong deploymentId = OptionalLong.empty();
+  private volatile IntPredicate isFencedMethod = _ -> false;
 
-  // Confined to the event loop.
-  private boolean isRefreshFailing;
-  private OptionalLong enforcedVersion = OptionalLong.empty();
+  /** Confined to the event loop. */
   private @Nullable PolicyCopies localCopies;
 
   public AccessControl(
-      Environment environment,
-      Settings settings,
-      Credential credential,
-      CoordinationStore store,
-      PolicyEnforcers enforcers) {
-    this.enforcers = enforcers;
+      Environment environment, Settings settings, Credential credential, CoordinationStore store) {
     this.environment = environment;
     this.credential = credential;
     this.settings = settings;
-    this.store = new PolicyStore(store);
-    this.refreshInterval = settings.get(SecuritySettings.RIGHTS_REFRESH_INTERVAL);
+    this.reader =
+        new PolicyReader(
+            environment.getEventLoop(),
+            new PolicyStore(store),
+            settings.get(SecuritySettings.RIGHTS_REFRESH_INTERVAL),
+            this::adoptPolicy);
   }
 
-  /** Starts to refresh the policy, and serves the calls that manage it. Called on the loop. */
-  public void start(Transport transport) {
-    transport.serve(PolicyMethods.GET_POLICY, _ -> store.readPolicy());
-    transport.serve(
-        PolicyMethods.CHANGE_POLICY,
-        AuditLog.wrapHandler(PolicyMethods.CHANGE_POLICY, this::changePolicy));
-    // One read runs at a time, so an older policy never replaces a newer one.
-    PeriodicTasks.repeatWithDelay(
-        environment.getEventLoop(),
-        "refreshing the rights",
-        () -> isRefreshFailing ? READ_ALLOWANCE : refreshInterval,
-        () -> true,
-        this::refreshPolicy);
+  /** Starts to refresh the policy. Called on the loop. */
+  public void start() {
+    reader.start();
+  }
+
+  public PolicyRefresher getRefresher() {
+    return reader;
+  }
+
+  /** See {@link PolicyReader#refreshForRequest}. */
+  public CompletableFuture<Void> refreshForRequest(Duration timeout) {
+    return reader.refreshForRequest(timeout);
   }
 
   /**
@@ -105,6 +90,8 @@ public final class AccessControl {
     var copies = new PolicyCopies(environment, dataDirectory);
     localCopies = copies;
     transport.serve(PolicyCopies.GET_POLICY_COPY, _ -> copies.readCopy());
+    transport.serve(
+        PolicyCopies.REFRESH_POLICY_COPY, _ -> reader.readPolicy().thenCompose(copies::awaitCopy));
   }
 
   /** Reads the coordinators' copies until the policy itself has been read. Called on the loop. */
@@ -112,7 +99,7 @@ public final class AccessControl {
     PeriodicTasks.repeatWithDelay(
         environment.getEventLoop(),
         "fetching the copies of the rights",
-        () -> READ_ALLOWANCE,
+        () -> COPY_FETCH_INTERVAL,
         () -> snapshot == null,
         () ->
             PolicyCopies.fetchCommonGrants(
@@ -128,27 +115,12 @@ public final class AccessControl {
   }
 
   /**
-   * Returns the version of the policy that this process enforces, and as a coordinator has also
-   * copied. In other roles it becomes {@link #UNKNOWN_VERSION} after a failed refresh, because the
-   * coordinators may have returned to a copy, in which that version denotes another policy. Once
-   * present, it stays present. Called on the loop.
+   * Sets the methods that this process cannot acknowledge once it is fenced. A change of rights
+   * waits until the process has read it or is fenced. Every other call first reads the policy. The
+   * predicate runs on the loop of the call.
    */
-  public OptionalLong getEnforcedVersion() {
-    return localCopies == null ? enforcedVersion : localCopies.getDurableVersion();
-  }
-
-  /** Returns the id of the cluster whose policy this process enforces, once it has registered. */
-  public OptionalLong getDeploymentId() {
-    return deploymentId;
-  }
-
-  public boolean hasReadPolicy() {
-    return snapshot != null;
-  }
-
-  /** See {@link PolicyEnforcers#deregisterProcess}. Called on the loop. */
-  public CompletableFuture<Void> deregisterProcess() {
-    return deploymentId.isPresent() ? enforcers.deregisterProcess() : Futures.completedVoid();
+  public void setFencedMethods(IntPredicate isFencedMethod) {
+    this.isFencedMethod = isFencedMethod;
   }
 
   public Credential getCredential() {
@@ -157,42 +129,65 @@ public final class AccessControl {
 
   /** Returns the holder of {@code certificate}, which a handshake has verified. */
   public Caller identifyCaller(X509Certificate certificate) {
-    return credential.isServerCertificate(certificate)
+    CallerIdentity identity = CertificateNames.identifyPeer(credential, certificate);
+    return identity.equals(CallerIdentity.SELF)
         ? new Caller.Server()
-        : new Caller.Client(
-            this,
-            CertificateNames.getCommonName(certificate),
-            certificate.getNotAfter().toInstant());
+        : new Caller.Client(this, identity);
   }
 
   /** Returns the guard of a connection whose peer holds {@code certificate}. */
   public CallGuard createGuard(X509Certificate certificate) {
-    return switch (identifyCaller(certificate)) {
-      case Caller.Server _ -> CallGuard.UNRESTRICTED;
-      case Caller.Client client ->
-          new ClientGuard(client, tableId -> tableNameFinder.apply(tableId));
-    };
+    CallerIdentity identity = CertificateNames.identifyPeer(credential, certificate);
+    return identity.equals(CallerIdentity.SELF)
+        ? new ServerGuard(this::createCallerGuard)
+        : createCallerGuard(identity);
+  }
+
+  private CallGuard createCallerGuard(CallerIdentity identity) {
+    return identity.equals(CallerIdentity.SELF)
+        ? CallGuard.UNRESTRICTED
+        : new ClientGuard(
+            new Caller.Client(this, identity), tableId -> tableNameFinder.apply(tableId));
+  }
+
+  boolean isFencedMethod(int methodId) {
+    return isFencedMethod.test(methodId);
+  }
+
+  boolean isPolicyOutdated() {
+    return reader.isOutdated();
+  }
+
+  boolean hasAnyGrant(String clientName) {
+    Snapshot current = snapshot;
+    return current != null && current.rightsByClientName().containsKey(clientName);
   }
 
   ClientRights getRights(Caller.Client client) {
     return getRights(client, snapshot);
   }
 
-  private ClientRights getRights(Caller.Client client, @Nullable Snapshot current) {
-    if (environment.getWallClockMicros() / 1_000 > client.expiry().toEpochMilli()) {
+  void checkExpiry(Caller.Client client) {
+    if (environment.getWallClockMicros() / 1_000 > client.identity().expiryMillis()) {
       throw new StoreException(
           ErrorCode.UNAUTHENTICATED,
-          "the certificate of client '%s' expired at %s".formatted(client.name(), client.expiry()));
+          "the certificate of client '%s' expired at %s"
+              .formatted(client.getName(), Instant.ofEpochMilli(client.identity().expiryMillis())));
     }
+  }
+
+  private ClientRights getRights(Caller.Client client, @Nullable Snapshot current) {
+    checkExpiry(client);
     if (current == null) {
       throw new StoreException(
           ErrorCode.UNAVAILABLE, "the server has not yet read the rights from the coordinators");
     }
-    ClientRights rights = current.rightsByClientName().get(client.name());
+    ClientRights rights = current.rightsByClientName().get(client.getName());
     if (rights == null) {
       throw new StoreException(
           ErrorCode.PERMISSION_DENIED,
-          "permission denied: client '%s' has no rights in this cluster".formatted(client.name()));
+          "permission denied: client '%s' has no rights in this cluster"
+              .formatted(client.getName()));
     }
     return rights;
   }
@@ -200,59 +195,17 @@ public final class AccessControl {
   ClientRights getRecoveryRights(Caller.Client client) {
     Snapshot copy = recoverySnapshot;
     // A copy may lack a recent grant, so a client that it does not name gets a retryable error.
-    return snapshot == null && copy != null && copy.rightsByClientName().containsKey(client.name())
+    return snapshot == null
+            && copy != null
+            && copy.rightsByClientName().containsKey(client.getName())
         ? getRights(client, copy)
         : getRights(client);
   }
 
-  private CompletableFuture<Policy> changePolicy(PolicyChange change) {
-    return store
-        .changePolicy(change)
-        .exceptionallyCompose(this::awaitEarlierChange)
-        .thenCompose(changed -> awaitEnforcement(changed).thenApply(_ -> changed.policy()));
-  }
-
-  /** A repeated revocation reports the absence of its grant only once no process enforces it. */
-  private CompletableFuture<VersionedPolicy> awaitEarlierChange(Throwable failure) {
-    return StoreException.getCode(failure) == ErrorCode.NOT_FOUND
-        ? store
-            .readVersionedPolicy()
-            .thenCompose(this::awaitEnforcement)
-            .thenCompose(_ -> failedFuture(failure))
-        : failedFuture(failure);
-  }
-
-  private CompletableFuture<Void> awaitEnforcement(VersionedPolicy policy) {
-    return enforcers.awaitVersion(policy.version(), refreshInterval.plus(CONFIRMATION_TIMEOUT));
-  }
-
-  private CompletableFuture<?> refreshPolicy() {
-    return (deploymentId.isPresent()
-            ? Futures.completedVoid()
-            : enforcers.registerProcess().thenAccept(id -> deploymentId = OptionalLong.of(id)))
-        .thenCompose(_ -> store.readVersionedPolicy())
-        .thenAccept(
-            current -> {
-              adoptPolicy(current.policy());
-              enforcedVersion = OptionalLong.of(current.version());
-              if (localCopies != null) {
-                localCopies.writeCopy(current);
-              }
-            })
-        .handle(
-            (_, failure) -> {
-              if (failure != null && !isRefreshFailing) {
-                LOGGER.warn("Cannot refresh the rights: {}", Futures.unwrap(failure).getMessage());
-              }
-              isRefreshFailing = failure != null;
-              if (isRefreshFailing && enforcedVersion.isPresent()) {
-                enforcedVersion = OptionalLong.of(UNKNOWN_VERSION);
-              }
-              return null;
-            });
-  }
-
   private void adoptPolicy(Policy policy) {
+    if (localCopies != null) {
+      localCopies.writeCopy(policy);
+    }
     Snapshot previous = snapshot;
     if (previous != null && previous.policy().equals(policy)) {
       return;

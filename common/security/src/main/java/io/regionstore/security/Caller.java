@@ -1,6 +1,6 @@
 package io.regionstore.security;
 
-import java.time.Instant;
+import io.regionstore.rpc.CallerIdentity;
 
 /** An authenticated peer. Thread-safe. */
 public sealed interface Caller {
@@ -26,8 +26,12 @@ public sealed interface Caller {
     }
   }
 
-  /** The holder of a client credential. */
-  record Client(AccessControl accessControl, String name, Instant expiry) implements Caller {
+  /** The holder of a client credential, which may be behind a gateway. */
+  record Client(AccessControl accessControl, CallerIdentity identity) implements Caller {
+    String getName() {
+      return identity.clientName();
+    }
+
     @Override
     public ClientRights getRights() {
       return accessControl.getRights(this);

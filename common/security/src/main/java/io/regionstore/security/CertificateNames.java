@@ -1,6 +1,8 @@
 package io.regionstore.security;
 
 import io.netty.util.NetUtil;
+import io.regionstore.rpc.CallerIdentity;
+import io.regionstore.rpc.Credential;
 import java.net.InetAddress;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
@@ -14,6 +16,17 @@ import org.bouncycastle.asn1.x500.style.IETFUtils;
 /** Reads the names in a certificate. */
 public final class CertificateNames {
   private CertificateNames() {}
+
+  /**
+   * Returns the holder of {@code certificate}, which a handshake has verified. A server is {@link
+   * CallerIdentity#SELF}.
+   */
+  public static CallerIdentity identifyPeer(Credential credential, X509Certificate certificate) {
+    return credential.isServerCertificate(certificate)
+        ? CallerIdentity.SELF
+        : new CallerIdentity(
+            getCommonName(certificate), certificate.getNotAfter().toInstant().toEpochMilli());
+  }
 
   /** Returns the subject's common name. Empty unless it has exactly one. */
   static String getCommonName(X509Certificate certificate) {

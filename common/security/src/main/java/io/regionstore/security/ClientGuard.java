@@ -28,10 +28,13 @@ import io.regionstore.protocol.UpdateRequest;
 import io.regionstore.protocol.WriteRequest;
 import io.regionstore.rpc.AuditLog;
 import io.regionstore.rpc.CallGuard;
+import io.regionstore.rpc.CallerIdentity;
 import io.regionstore.rpc.CurrentCaller;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -146,6 +149,13 @@ final class ClientGuard implements CallGuard {
               PolicyMethods.CHANGE_POLICY)
           .collect(Collectors.toUnmodifiableMap(RpcMethod::id, RpcMethod::name));
 
+  private static final Duration POLICY_READ_TIMEOUT = Duration.ofSeconds(2);
+
+  /**
+   * Short, because a recovery method must work without a quorum, within a client's 2 s per call.
+   */
+  private static final Duration RECOVERY_READ_TIMEOUT = Duration.ofMillis(300);
+
   private final Caller.Client client;
   private final LongFunction<@Nullable String> tableNameFinder;
 
@@ -158,9 +168,16 @@ final class ClientGuard implements CallGuard {
     return RULES_BY_METHOD_ID.containsKey(methodId);
   }
 
+  /** Returns whether the method manages nodes or rights, and accesses no table. */
+  static boolean isOperatorMethod(int methodId) {
+    return RECOVERY_METHOD_IDS.contains(methodId)
+        || methodId == PolicyMethods.GET_POLICY.id()
+        || methodId == PolicyMethods.CHANGE_POLICY.id();
+  }
+
   @Override
-  public String getClientName() {
-    return client.name();
+  public CallerIdentity getIdentity() {
+    return client.identity();
   }
 
   @Override
@@ -169,10 +186,49 @@ final class ClientGuard implements CallGuard {
       throw new StoreException(
           ErrorCode.PERMISSION_DENIED,
           "permission denied: methodId=%d requires a server credential, and '%s' is a client"
-              .formatted(methodId, client.name()));
+              .formatted(methodId, client.getName()));
     }
     // Rejects an expired certificate, or a client with no grant, before any decoding.
-    var _ = getRights(methodId);
+    client.accessControl().checkExpiry(client);
+    if (!needsPolicyRead(methodId)) {
+      try {
+        var _ = getRights(methodId);
+      } catch (StoreException denial) {
+        throw qualifyDenial(methodId, denial);
+      }
+    }
+  }
+
+  @Override
+  public @Nullable CompletableFuture<Void> prepareCall(int methodId) {
+    if (!needsPolicyRead(methodId)) {
+      return null;
+    }
+    return RECOVERY_METHOD_IDS.contains(methodId)
+        ? Futures.awaitEnd(client.accessControl().refreshForRequest(RECOVERY_READ_TIMEOUT))
+        : client.accessControl().refreshForRequest(POLICY_READ_TIMEOUT);
+  }
+
+  /**
+   * The servers' addresses are no secret, so a client that had a right a moment ago gets them at
+   * once.
+   */
+  private boolean needsPolicyRead(int methodId) {
+    boolean isFenced = client.accessControl().isFencedMethod(methodId);
+    return methodId == DataMethods.GET_CLUSTER_INFO.id()
+        ? !isFenced && !client.accessControl().hasAnyGrant(client.getName())
+        : !isFenced || isOperatorMethod(methodId);
+  }
+
+  /** A server that may be fenced can lack a grant that has returned, so its denial is retryable. */
+  private StoreException qualifyDenial(int methodId, StoreException denial) {
+    return denial.getCode() == ErrorCode.PERMISSION_DENIED
+            && !needsPolicyRead(methodId)
+            && client.accessControl().isPolicyOutdated()
+        ? new StoreException(
+            ErrorCode.UNAVAILABLE,
+            denial.getMessage() + ", according to rights that the server cannot refresh")
+        : denial;
   }
 
   @Override
@@ -187,12 +243,15 @@ final class ClientGuard implements CallGuard {
   @SuppressWarnings("unchecked") // A method id determines the request and response types.
   public <Q, R> CompletableFuture<R> invokeHandler(
       RpcMethod<Q, R> method, Q request, Function<Q, CompletableFuture<R>> handler) {
-    ClientRights rights = getRights(method.id());
+    ClientRights rights;
     try {
+      rights = getRights(method.id());
       ((Rule<Q>) requireNonNull(RULES_BY_METHOD_ID.get(method.id())))
           .checkRequest(this, rights, request);
-    } catch (StoreException denial) {
-      if (AUDITED_NAMES_BY_METHOD_ID.containsKey(method.id())) {
+    } catch (StoreException failure) {
+      StoreException denial = qualifyDenial(method.id(), failure);
+      if (AUDITED_NAMES_BY_METHOD_ID.containsKey(method.id())
+          && denial.getCode() != ErrorCode.UNAVAILABLE) {
         logDenial(CurrentCaller.getCaller().description(), method, (Message) request, denial);
       }
       throw denial;
@@ -248,7 +307,7 @@ final class ClientGuard implements CallGuard {
       throw new StoreException(
           ErrorCode.PERMISSION_DENIED,
           "permission denied: client '%s' lacks the admin right on the table of snapshot '%s'"
-              .formatted(client.name(), request.getSnapshotName()));
+              .formatted(client.getName(), request.getSnapshotName()));
     }
     return SnapshotList.newBuilder()
         .addAllSnapshots(
@@ -268,7 +327,7 @@ final class ClientGuard implements CallGuard {
         throw new StoreException(
             ErrorCode.NOT_FOUND,
             "this server knows no tableId=%d on which client '%s' has a right"
-                .formatted(tableId, client.name()));
+                .formatted(tableId, client.getName()));
       }
       rights.checkRight(right, tableName);
     }

@@ -10,7 +10,9 @@ import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.DirectoryIdentity;
 import io.regionstore.runtime.DurableFiles;
 import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +20,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,11 @@ final class PolicyCopies {
       RpcMethod.ofProtobuf(
           453, "GetPolicyCopy", TrafficClass.CONTROL, Empty.parser(), Policy.parser());
 
+  /** Returns the stored policy, once the coordinator's copy of it is durable. */
+  static final RpcMethod<Empty, Policy> REFRESH_POLICY_COPY =
+      RpcMethod.ofProtobuf(
+          454, "RefreshPolicyCopy", TrafficClass.CONTROL, Empty.parser(), Policy.parser());
+
   private static final String FILE_NAME = "policy";
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
@@ -47,7 +53,7 @@ final class PolicyCopies {
 
   // Confined to the event loop.
   private CompletableFuture<?> lastWrite = Futures.completedVoid();
-  private PolicyStore.@Nullable VersionedPolicy durablePolicy;
+  private Policy durablePolicy = Policy.getDefaultInstance();
 
   PolicyCopies(Environment environment, Path dataDirectory) {
     this.environment = environment;
@@ -63,6 +69,26 @@ final class PolicyCopies {
    */
   static CompletableFuture<Optional<Policy>> fetchCommonGrants(
       Transport transport, List<Address> coordinators) {
+    return callCoordinators(transport, coordinators, GET_POLICY_COPY);
+  }
+
+  /**
+   * Completes once a majority of {@code coordinators} has copied the stored policy. {@link
+   * #fetchCommonGrants} then returns no grant that the policy lacks.
+   */
+  static CompletableFuture<Void> refreshMajority(Transport transport, List<Address> coordinators) {
+    return callCoordinators(transport, coordinators, REFRESH_POLICY_COPY)
+        .thenAccept(
+            policy -> {
+              if (policy.isEmpty()) {
+                throw new StoreException(
+                    ErrorCode.UNAVAILABLE, "no majority of the coordinators has copied them");
+              }
+            });
+  }
+
+  private static CompletableFuture<Optional<Policy>> callCoordinators(
+      Transport transport, List<Address> coordinators, RpcMethod<Empty, Policy> method) {
     var copies = new ArrayList<Policy>();
     List<CompletableFuture<Void>> calls =
         coordinators.stream()
@@ -70,7 +96,7 @@ final class PolicyCopies {
             .map(
                 address ->
                     transport
-                        .call(address, GET_POLICY_COPY, Empty.getDefaultInstance(), CALL_TIMEOUT)
+                        .call(address, method, Empty.getDefaultInstance(), CALL_TIMEOUT)
                         .thenAccept(copies::add))
             .toList();
     return Futures.awaitEnd(Futures.awaitAll(calls))
@@ -82,15 +108,14 @@ final class PolicyCopies {
   }
 
   /** Starts to replace an outdated file, unless a write is running. Called after each refresh. */
-  void writeCopy(PolicyStore.VersionedPolicy current) {
+  void writeCopy(Policy current) {
     if (lastWrite.isDone() && !current.equals(durablePolicy)) {
       lastWrite =
           DiskTasks.runOnDisk(
                   environment,
                   () -> {
                     checkDirectory();
-                    DurableFiles.replaceFile(
-                        file, current.policy().toByteArray(), this::checkDirectory);
+                    DurableFiles.replaceFile(file, current.toByteArray(), this::checkDirectory);
                     checkDirectory();
                   })
               .thenRun(() -> durablePolicy = current);
@@ -98,9 +123,14 @@ final class PolicyCopies {
     }
   }
 
-  /** Returns nothing until this process has written the file. */
-  OptionalLong getDurableVersion() {
-    return durablePolicy == null ? OptionalLong.empty() : OptionalLong.of(durablePolicy.version());
+  /** Returns {@code current} after the running write, or fails if the file has another policy. */
+  CompletableFuture<Policy> awaitCopy(Policy current) {
+    return Futures.awaitEnd(lastWrite)
+        .thenCompose(
+            _ ->
+                current.equals(durablePolicy)
+                    ? CompletableFuture.completedFuture(current)
+                    : Futures.fail(ErrorCode.UNAVAILABLE, file + " is outdated"));
   }
 
   CompletableFuture<Policy> readCopy() {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.CoordinationStore.VersionedRecord;
+import io.regionstore.rpc.CallerIdentity;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import java.util.Optional;
@@ -16,9 +17,6 @@ final class PolicyStore {
   private static final String PATH = "/security/policy";
   private static final int MAX_CONFLICT_COUNT = 20;
 
-  /** {@code version} counts the changes. */
-  record VersionedPolicy(Policy policy, long version) {}
-
   private final CoordinationStore store;
 
   PolicyStore(CoordinationStore store) {
@@ -26,21 +24,20 @@ final class PolicyStore {
   }
 
   CompletableFuture<Policy> readPolicy() {
-    return readVersionedPolicy().thenApply(VersionedPolicy::policy);
+    return store.read(PATH).thenApply(PolicyStore::decodeRecord);
   }
 
-  CompletableFuture<VersionedPolicy> readVersionedPolicy() {
-    return store
-        .read(PATH)
-        .thenApply(record -> new VersionedPolicy(decodeRecord(record), getVersion(record)));
+  /**
+   * Applies {@code change} by compare-and-set, and returns the new policy. The policy that it
+   * replaces must allow {@code caller} to change rights, so that a revoked administrator cannot
+   * grant again through an outdated process.
+   */
+  CompletableFuture<Policy> changePolicy(PolicyChange change, CallerIdentity caller) {
+    return attemptChange(change, caller, 0);
   }
 
-  /** Applies {@code change} by compare-and-set, and returns the new policy. */
-  CompletableFuture<VersionedPolicy> changePolicy(PolicyChange change) {
-    return attemptChange(change, 0);
-  }
-
-  private CompletableFuture<VersionedPolicy> attemptChange(PolicyChange change, int conflictCount) {
+  private CompletableFuture<Policy> attemptChange(
+      PolicyChange change, CallerIdentity caller, int conflictCount) {
     if (conflictCount == MAX_CONFLICT_COUNT) {
       return Futures.fail(
           ErrorCode.UNAVAILABLE,
@@ -50,7 +47,9 @@ final class PolicyStore {
         .read(PATH)
         .thenCompose(
             record -> {
-              Policy policy = Policies.applyChange(decodeRecord(record), change);
+              Policy oldPolicy = decodeRecord(record);
+              checkAdministrator(oldPolicy, caller);
+              Policy policy = Policies.applyChange(oldPolicy, change);
               CompletableFuture<Boolean> write =
                   record.isEmpty()
                       ? store.create(PATH, policy.toByteArray())
@@ -58,8 +57,8 @@ final class PolicyStore {
               return write.thenCompose(
                   isStored ->
                       isStored
-                          ? completedFuture(new VersionedPolicy(policy, getVersion(record) + 1))
-                          : attemptChange(change, conflictCount + 1));
+                          ? completedFuture(policy)
+                          : attemptChange(change, caller, conflictCount + 1));
             });
   }
 
@@ -67,7 +66,15 @@ final class PolicyStore {
     return record.map(VersionedRecord::value).map(Policies::decodePolicy).orElse(Policies.INITIAL);
   }
 
-  private static long getVersion(Optional<VersionedRecord> record) {
-    return record.map(stored -> stored.version() + 1L).orElse(0L);
+  private static void checkAdministrator(Policy policy, CallerIdentity caller) {
+    if (!caller.equals(CallerIdentity.SELF)) {
+      String name = caller.clientName();
+      new ClientRights(
+              name,
+              policy.getGrantsList().stream()
+                  .filter(grant -> grant.getClientName().equals(name))
+                  .toList())
+          .checkRight(Right.ADMIN, ClientRights.ALL_TABLES);
+    }
   }
 }

@@ -18,8 +18,8 @@ public final class SecuritySettings {
       new Setting<>(
           "security.rights-refresh-interval",
           "1s",
-          "How often each process reads the clients' rights from the coordinators, and so how long"
-              + " a grant or revocation takes. Each read costs the coordinators one transaction.",
+          "How often each process reads the clients' rights from the coordinators. `security grant` and `revoke` do not wait for that. It bounds the delay of a change whose command"
+              + " has failed with an unknown outcome. Each read costs the coordinators one transaction.",
           Units::parsePositiveDuration);
 
   public static final List<Setting<?>> ALL = List.of(CREDENTIAL, RIGHTS_REFRESH_INTERVAL);

@@ -26,6 +26,7 @@ import io.regionstore.protocol.UpdateRequest;
 import io.regionstore.protocol.WriteRequest;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.CallGuard;
+import io.regionstore.rpc.CallerIdentity;
 import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
@@ -73,30 +74,17 @@ class AccessControlTest {
             context.environment(),
             context.settings(),
             Credential.load(directory.getServerDirectory("server")),
-            context.coordinationStore(),
-            new PolicyEnforcers() {
-              @Override
-              public CompletableFuture<Long> registerProcess() {
-                return CompletableFuture.completedFuture(1L);
-              }
-
-              @Override
-              public CompletableFuture<Void> deregisterProcess() {
-                return Futures.completedVoid();
-              }
-
-              @Override
-              public CompletableFuture<Void> awaitVersion(long policyVersion, Duration timeout) {
-                throw new AssertionError("these tests change the policy in its store");
-              }
-            });
-    context.environment().getEventLoop().execute(() -> accessControl.start(context.transport()));
+            context.coordinationStore());
+    accessControl.setFencedMethods(DataMethods::isDataMethod);
+    context.environment().getEventLoop().execute(accessControl::start);
     Instant expiry =
         Instant.ofEpochMilli(context.environment().getWallClockMicros() / 1_000)
             .plus(Duration.ofDays(1));
     guard =
         new ClientGuard(
-            new Caller.Client(accessControl, CLIENT_NAME, expiry), TABLE_NAMES_BY_ID::get);
+            new Caller.Client(
+                accessControl, new CallerIdentity(CLIENT_NAME, expiry.toEpochMilli())),
+            TABLE_NAMES_BY_ID::get);
   }
 
   @Test
@@ -149,16 +137,52 @@ class AccessControlTest {
   }
 
   @Test
-  void reportsUnknownVersionWhileRefreshFails() {
+  void keepsGrantsWithoutQuorumAndMakesDenialsRetryable() {
+    var write = new WriteRequest(1, 1, new byte[0], 0);
     grantRight(ALL_TABLES, Right.READ);
     simulation.getCoordination().setAvailable(false);
     simulation.runFor(TIMEOUT);
-    assertThat(accessControl.getEnforcedVersion()).hasValue(AccessControl.UNKNOWN_VERSION);
     assertThat(findDenial(DataMethods.GET, createGet(1))).isNull();
+    assertThat(findDenial(DataMethods.WRITE, write)).isEqualTo(ErrorCode.UNAVAILABLE);
 
     simulation.getCoordination().setAvailable(true);
     simulation.runFor(TIMEOUT);
-    assertThat(accessControl.getEnforcedVersion()).hasValue(1);
+    assertThat(findDenial(DataMethods.WRITE, write)).isEqualTo(ErrorCode.PERMISSION_DENIED);
+  }
+
+  @Test
+  void unfencedMethodSeesRevocationBeforePeriodicRead() {
+    grantRight(ALL_TABLES, Right.ADMIN);
+    revokeAllRights();
+
+    assertThat(findDenial(DataMethods.GET, createGet(1))).isNull();
+    assertThat(findDeclarationDenial()).isEqualTo(ErrorCode.PERMISSION_DENIED);
+  }
+
+  @Test
+  void fileTransferRequiresQuorum() {
+    grantRight(ALL_TABLES, Right.ADMIN);
+    simulation.getCoordination().setAvailable(false);
+
+    assertThat(
+            findDenial(
+                BackupMethods.READ_SNAPSHOT_FILE, ReadSnapshotFileRequest.getDefaultInstance()))
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void revokedAdministratorCannotGrantThroughOutdatedProcess() {
+    grantRight(ALL_TABLES, Right.ADMIN);
+    revokeAllRights();
+
+    assertThatThrownBy(
+            () ->
+                awaitOnLoop(
+                    () ->
+                        store.changePolicy(
+                            createAddition(ALL_TABLES, Right.ADMIN), guard.getIdentity())))
+        .hasMessageContaining("lacks the admin right");
+    assertThat(awaitOnLoop(store::readPolicy)).isEqualTo(Policies.INITIAL);
   }
 
   @Test
@@ -267,7 +291,10 @@ class AccessControlTest {
         () ->
             Futures.awaitAll(
                 Stream.of("a", "b", "c")
-                    .map(table -> store.changePolicy(createAddition(table, Right.READ)))
+                    .map(
+                        table ->
+                            store.changePolicy(
+                                createAddition(table, Right.READ), CallerIdentity.SELF))
                     .toList()));
     assertThat(awaitOnLoop(store::readPolicy).getGrantsList())
         .extracting(Grant::getTableName)
@@ -291,8 +318,16 @@ class AccessControlTest {
   }
 
   private void grantRight(String tableName, Right right) {
-    awaitOnLoop(() -> store.changePolicy(createAddition(tableName, right)));
+    awaitOnLoop(() -> store.changePolicy(createAddition(tableName, right), CallerIdentity.SELF));
     simulation.runFor(Duration.ofSeconds(2));
+  }
+
+  private void revokeAllRights() {
+    PolicyChange removal =
+        PolicyChange.newBuilder()
+            .addRemovals(Grant.newBuilder().setClientName(CLIENT_NAME))
+            .build();
+    awaitOnLoop(() -> store.changePolicy(removal, CallerIdentity.SELF));
   }
 
   private <T> T awaitOnLoop(Supplier<CompletableFuture<T>> action) {
@@ -306,6 +341,10 @@ class AccessControlTest {
         catchThrowable(
             () -> {
               guard.checkMethod(method.id());
+              CompletableFuture<Void> preparation = guard.prepareCall(method.id());
+              if (preparation != null) {
+                simulation.await(preparation, TIMEOUT);
+              }
               guard.invokeHandler(method, request, _ -> completedFuture(null)).join();
             });
     return failure == null ? null : StoreException.getCode(failure);

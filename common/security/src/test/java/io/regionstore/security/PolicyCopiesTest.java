@@ -2,7 +2,6 @@ package io.regionstore.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.regionstore.security.PolicyStore.VersionedPolicy;
 import io.regionstore.simulation.Simulation;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,17 +29,17 @@ class PolicyCopiesTest {
     writeCopy(copies);
 
     assertThat(dataDirectory.resolve("policy")).hasContent("original");
-    assertThat(copies.getDurableVersion()).isEmpty();
+    assertThat(copies.awaitCopy(Policies.INITIAL)).isCompletedExceptionally();
 
     Files.move(dataDirectory, diskDirectory);
     Files.move(mountPoint, dataDirectory);
     writeCopy(copies);
 
-    assertThat(copies.getDurableVersion()).hasValue(1);
+    assertThat(copies.awaitCopy(Policies.INITIAL)).isCompletedWithValue(Policies.INITIAL);
   }
 
   private void writeCopy(PolicyCopies copies) {
-    copies.writeCopy(new VersionedPolicy(Policies.INITIAL, 1));
+    copies.writeCopy(Policies.INITIAL);
     simulation.runFor(Duration.ofSeconds(1));
   }
 }

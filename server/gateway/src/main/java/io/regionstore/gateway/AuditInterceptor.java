@@ -12,9 +12,7 @@ import io.grpc.Status;
 import io.regionstore.rpc.AuditLog;
 import io.regionstore.rpc.CurrentCaller;
 
-/**
- * Logs each administrative change with its client. The master knows only the gateway as the client.
- */
+/** Logs each administrative change with its client. The master knows only the gateway's address. */
 final class AuditInterceptor implements ServerInterceptor {
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
@@ -25,7 +23,7 @@ final class AuditInterceptor implements ServerInterceptor {
     String methodName = call.getMethodDescriptor().getFullMethodName();
     String client =
         CurrentCaller.describePeer(
-            AccessInterceptor.getClientName(call),
+            CallerInterceptor.getCaller(call).clientName(),
             call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
     var auditedCall =
         new SimpleForwardingServerCall<>(call) {

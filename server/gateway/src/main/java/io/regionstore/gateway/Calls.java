@@ -4,12 +4,15 @@ import io.grpc.Context;
 import io.grpc.Deadline;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.regionstore.client.AsyncAdmin;
+import io.regionstore.client.GatewayClient;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Connects futures to gRPC calls. Its methods are called from the handler of a call. */
@@ -45,6 +48,15 @@ final class Calls {
     return deadline == null
         ? target
         : viewFactory.apply(target, Duration.ofNanos(deadline.timeRemaining(TimeUnit.NANOSECONDS)));
+  }
+
+  /**
+   * Sends nothing for {@code action} after the caller's deadline, or once the caller disconnects.
+   */
+  static <T> CompletableFuture<T> callAdmin(
+      GatewayClient client, Function<AsyncAdmin, CompletableFuture<T>> action) {
+    AsyncAdmin admin = client.getDelegatedAdmin(CallerInterceptor.getCurrentCaller());
+    return cancelWithCall(action.apply(applyDeadline(admin, AsyncAdmin::withDeadlineAfter)));
   }
 
   /** Ends the retries of {@code write} at the caller's deadline, or when the caller disconnects. */

@@ -20,7 +20,6 @@ import com.google.bigtable.v2.SampleRowKeysRequest;
 import com.google.bigtable.v2.SampleRowKeysResponse;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import io.regionstore.client.AsyncAdmin;
 import io.regionstore.client.AsyncTable;
 import io.regionstore.client.Condition;
 import io.regionstore.client.GatewayClient;
@@ -41,7 +40,7 @@ final class DataService extends BigtableGrpc.BigtableImplBase {
   public void readRows(ReadRowsRequest request, StreamObserver<ReadRowsResponse> observer) {
     try {
       AsyncTable table = getTable(request.getTableName());
-      var plan = new ReadPlan(table.getName(), client.createRowSetReader(table), request);
+      var plan = new ReadPlan(client.createRowSetReader(table), request);
       new ReadRowsCall(
               plan, readResources, request, (ServerCallStreamObserver<ReadRowsResponse>) observer)
           .start();
@@ -65,7 +64,8 @@ final class DataService extends BigtableGrpc.BigtableImplBase {
   @Override
   public void mutateRows(MutateRowsRequest request, StreamObserver<MutateRowsResponse> observer) {
     Calls.sendResponses(
-        observer, () -> MutateRowsCall.applyEntries(getTable(request.getTableName()), request));
+        observer,
+        () -> MutateRowsCall.applyEntries(client, getTable(request.getTableName()), request));
   }
 
   @Override
@@ -116,11 +116,9 @@ final class DataService extends BigtableGrpc.BigtableImplBase {
         () -> {
           Statuses.checkSupported(
               request.getUnknownFields().asMap().isEmpty(), "row_range, or an unknown field,");
-          return Calls.cancelWithCall(
-                  Calls.applyDeadline(
-                          client.getGuardedAdmin(AccessInterceptor.getCurrentGuard()),
-                          AsyncAdmin::withDeadlineAfter)
-                      .listRegions(ResourceNames.parseTableName(request.getTableName())))
+          return Calls.callAdmin(
+                  client,
+                  admin -> admin.listRegions(ResourceNames.parseTableName(request.getTableName())))
               .thenApply(DataMessages::encodeSamples);
         });
   }
@@ -134,9 +132,10 @@ final class DataService extends BigtableGrpc.BigtableImplBase {
   /** Returns a view with the deadline of the current gRPC call. */
   private AsyncTable getTable(String resourceName) {
     AsyncTable table =
-        client.getGuardedTable(
+        client.getDelegatedTable(
             ResourceNames.parseTableName(resourceName),
-            new WriteShedder(readResources.memory(), AccessInterceptor.getCurrentGuard()));
+            CallerInterceptor.getCurrentCaller(),
+            new WriteShedder(readResources.memory()));
     return Calls.applyDeadline(table, AsyncTable::withDeadlineAfter);
   }
 }

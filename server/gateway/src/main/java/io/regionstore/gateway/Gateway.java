@@ -20,7 +20,6 @@ import io.regionstore.runtime.MetricSink;
 import io.regionstore.runtime.Service;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
-import io.regionstore.security.AccessControl;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -66,25 +65,24 @@ public final class Gateway implements Service {
   private final NettyRuntime runtime;
   private final List<GatewayShard> shards = new ArrayList<>();
   private final Server server;
-  private final @Nullable AccessControl accessControl;
 
   /** Written on the blocking executor. */
   private volatile boolean isServing;
 
   /**
-   * {@code transports} has one element per shard of {@code runtime}. {@code accessControl} is null
-   * for plaintext connections without authentication.
+   * {@code transports} has one element per shard of {@code runtime}. {@code credential} is null for
+   * plaintext connections without authentication.
    */
   public Gateway(
       Settings settings,
       Address address,
       NettyRuntime runtime,
       List<? extends Transport> transports,
-      @Nullable AccessControl accessControl) {
+      @Nullable Credential credential) {
     this.address = address;
     this.blockingExecutor = runtime.getEnvironment().getBackgroundExecutor();
     this.runtime = runtime;
-    this.accessControl = accessControl;
+
     long clientTimeoutNanos = settings.get(GatewaySettings.CLIENT_TIMEOUT).toNanos();
     var channelFactory =
         new ReflectiveChannelFactory<ServerChannel>(runtime.getServerChannelClass());
@@ -104,24 +102,23 @@ public final class Gateway implements Service {
             .addStreamTracerFactory(RequestTracer.FACTORY)
             .addTransportFilter(ConnectionUsage.FILTER)
             .addTransportFilter(pingerInstaller)
-            .maxInboundMessageSize(RequestLimits.MAX_DATA_REQUEST_BYTES)
+            // CallMemory enforces the limits, since clients retry gRPC's RESOURCE_EXHAUSTED.
+            .maxInboundMessageSize(Integer.MAX_VALUE)
             .keepAliveTime(clientTimeoutNanos, TimeUnit.NANOSECONDS)
             .keepAliveTimeout(clientTimeoutNanos, TimeUnit.NANOSECONDS)
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .permitKeepAliveTime(MIN_PING_INTERVAL_SECONDS, TimeUnit.SECONDS)
             .permitKeepAliveWithoutCalls(true);
     var interceptors = new ArrayList<ServerInterceptor>(List.of(new FeatureInterceptor()));
-    if (accessControl != null) {
-      Credential credential = accessControl.getCredential();
-      var interceptor = new AccessInterceptor(accessControl);
-      builder
-          .sslContext(
-              credential.buildContext(
-                  GrpcSslContexts.configure(credential.configureServer())
-                      .protocols(Credential.TLS_PROTOCOL)))
-          .addTransportFilter(interceptor);
-      interceptors.add(interceptor);
+    if (credential != null) {
+      builder.sslContext(
+          credential.buildContext(
+              GrpcSslContexts.configure(credential.configureServer())
+                  .protocols(Credential.TLS_PROTOCOL)));
     }
+    var callerInterceptor = new CallerInterceptor(credential);
+    builder.addTransportFilter(callerInterceptor);
+    interceptors.add(callerInterceptor);
     interceptors.add(new AuditInterceptor());
     interceptors.add(new ViewInterceptor());
     int readPermitCount =
@@ -133,9 +130,7 @@ public final class Gateway implements Service {
           new GatewayShard(
               settings,
               runtime.getShards().get(index).getEnvironment(),
-              accessControl == null
-                  ? transports.get(index)
-                  : new DeploymentTransport(transports.get(index), accessControl::getDeploymentId),
+              transports.get(index),
               readPermitCount,
               memory,
               new RejectionInterceptor(
@@ -165,9 +160,7 @@ public final class Gateway implements Service {
     if (!isServing) {
       return Optional.of("it is starting or stopping");
     }
-    return accessControl != null && !accessControl.hasReadPolicy()
-        ? Optional.of("it has not yet read the rights from the coordinators")
-        : shards.getFirst().findUnreadyReason();
+    return shards.getFirst().findUnreadyReason();
   }
 
   /**

@@ -6,6 +6,9 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.regionstore.client.AsyncTable;
 import io.regionstore.client.BatchResult;
+import io.regionstore.client.GatewayClient;
+import io.regionstore.client.InvalidRequestException;
+import io.regionstore.client.RowFailure;
 import io.regionstore.client.RowMutation;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
@@ -13,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** One call of {@code MutateRows}. Every entry gets its own status, also an invalid one. */
@@ -21,6 +25,9 @@ final class MutateRowsCall {
 
   /** Keeps a response below gRPC's default limit of 4 MiB, even if every entry has a message. */
   private static final int ENTRIES_PER_RESPONSE = 500;
+
+  private static final Set<ErrorCode> TABLE_ERROR_CODES =
+      Set.of(ErrorCode.NOT_FOUND, ErrorCode.PERMISSION_DENIED, ErrorCode.UNAUTHENTICATED);
 
   private final com.google.rpc.Status[] statuses;
   private final List<RowMutation> mutations;
@@ -55,18 +62,18 @@ final class MutateRowsCall {
   }
 
   static CompletableFuture<List<MutateRowsResponse>> applyEntries(
-      AsyncTable table, MutateRowsRequest request) {
+      GatewayClient client, AsyncTable table, MutateRowsRequest request) {
     var call = new MutateRowsCall(request);
+    if (call.mutations.isEmpty()) {
+      // No entry reaches a server, but the table must exist and be visible to the caller.
+      return Calls.callAdmin(client, admin -> admin.describeTable(table.getName()))
+          .thenApply(_ -> call.encodeResponses(new BatchResult(0, List.of())));
+    }
     return Calls.cancelWithCall(table.mutateBatch(call.mutations)).thenApply(call::encodeResponses);
   }
 
   private List<MutateRowsResponse> encodeResponses(BatchResult result) {
-    if (!mutations.isEmpty()
-        && result.failures().size() == mutations.size()
-        && result.failures().stream()
-            .allMatch(failure -> failure.cause().getCode() == ErrorCode.NOT_FOUND)) {
-      throw result.failures().getFirst().cause();
-    }
+    checkTableAccess(result);
     result
         .failures()
         .forEach(failure -> recordFailure(entryIndexes[(int) failure.index()], failure.cause()));
@@ -82,6 +89,19 @@ final class MutateRowsCall {
       responses.add(response.build());
     }
     return responses;
+  }
+
+  /** Fails the whole call if it has had no effect, and its table is missing or denied. */
+  private void checkTableAccess(BatchResult result) {
+    if (result.failures().size() == mutations.size()
+        && result.failures().stream()
+            .allMatch(failure -> failure.cause() instanceof InvalidRequestException)) {
+      for (RowFailure failure : result.failures()) {
+        if (TABLE_ERROR_CODES.contains(failure.cause().getCode())) {
+          throw failure.cause();
+        }
+      }
+    }
   }
 
   private void recordFailure(int entryIndex, Throwable failure) {

@@ -2,6 +2,7 @@ package io.regionstore.gateway;
 
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.protobuf.ByteString;
+import io.regionstore.client.RowFilter;
 import io.regionstore.client.RowSetReader;
 import io.regionstore.client.Scan;
 import io.regionstore.client.ScanPage;
@@ -25,29 +26,29 @@ final class ReadPlan {
   /** The first pages of a batch of scans together have the size of one page. */
   private static final int FIRST_PAGE_BYTES = (256 << 10) / MAX_RANGES_PER_SCAN;
 
-  private final String tableName;
   private final RowSetReader reader;
   private final boolean isReverse;
   private final Selection selection;
   private final Deque<KeyRange> remainingRanges;
   private final boolean batchesRanges;
 
-  ReadPlan(String tableName, RowSetReader reader, ReadRowsRequest request) {
-    this.tableName = tableName;
+  ReadPlan(RowSetReader reader, ReadRowsRequest request) {
+
     this.reader = reader;
     this.isReverse = request.getReversed();
     Selection allCells = Selection.NEWEST.withAllVersions();
-    this.selection =
+    Selection requestedCells =
         request.hasFilter()
             ? allCells.withFilter(FilterMessages.decodeFilter(request.getFilter()))
             : allCells;
     List<KeyRange> ranges = RowSets.convertToRanges(request.getRows());
+    // An empty row set is still a read, for which a server checks the table and the caller's right.
+    this.selection = ranges.isEmpty() ? allCells.withFilter(RowFilter.BLOCK_ALL) : requestedCells;
+    if (ranges.isEmpty()) {
+      ranges = List.of(RowSets.LOWEST_KEY_RANGE);
+    }
     this.remainingRanges = new ArrayDeque<>(isReverse ? ranges.reversed() : ranges);
     this.batchesRanges = ranges.size() > ReadRowsCall.MAX_OPEN_READER_COUNT;
-  }
-
-  String getTableName() {
-    return tableName;
   }
 
   boolean hasNextReader() {

@@ -12,7 +12,6 @@ import io.regionstore.client.ScanPage;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.StoreException;
-import io.regionstore.security.Right;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -21,9 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One call of {@code ReadRows}. It takes the next page only when the transport has accepted all
- * responses of the previous one, so a slow caller holds a bounded number of pages. The caller's
- * right is checked again before each response, so a revocation ends the stream. So does a caller
- * that has stopped reading while other calls wait for memory.
+ * responses of the previous one, so a slow caller holds a bounded number of pages. A caller that
+ * has stopped reading while other calls wait for memory loses its stream.
  */
 final class ReadRowsCall {
   /** The parts of a row set that are read concurrently. */
@@ -125,7 +123,7 @@ final class ReadRowsCall {
   }
 
   private void sendNextResponse() {
-    AccessInterceptor.getCurrentRights().checkRight(Right.READ, plan.getTableName());
+
     observer.onNext(progressResponse != null ? progressResponse : encoder.encodeNextResponse());
     progressResponse = null;
     latestResponseNanos = resources.loop().getMonotonicNanos();

@@ -14,6 +14,8 @@ import java.util.List;
 final class RowSets {
   private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
 
+  static final KeyRange LOWEST_KEY_RANGE = new KeyRange(ZERO_BYTE, ZERO_BYTE.concat(ZERO_BYTE));
+
   private RowSets() {}
 
   /** Returns the keys of {@code rows} as non-empty, disjoint ranges in ascending order. */

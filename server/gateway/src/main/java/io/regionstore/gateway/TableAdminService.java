@@ -1,7 +1,6 @@
 package io.regionstore.gateway;
 
 import static io.regionstore.runtime.StoreException.checkArgument;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.bigtable.admin.v2.BigtableTableAdminGrpc;
 import com.google.bigtable.admin.v2.CheckConsistencyRequest;
@@ -24,12 +23,11 @@ import io.regionstore.client.AsyncAdmin;
 import io.regionstore.client.AsyncTable;
 import io.regionstore.client.GatewayClient;
 import io.regionstore.client.TableDefinition;
-import io.regionstore.security.ClientRights;
+import io.regionstore.client.WriteSheddingPolicy;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 
 /**
  * The service {@code google.bigtable.admin.v2.BigtableTableAdmin}. Inherited methods return
@@ -90,11 +88,7 @@ final class TableAdminService extends BigtableTableAdminGrpc.BigtableTableAdminI
         observer,
         () -> {
           ResourceNames.checkInstanceName(request.getParent());
-          ClientRights rights = AccessInterceptor.getCurrentRights();
-          return callAdmin(AsyncAdmin::listTables)
-              .thenApply(
-                  tables ->
-                      tables.stream().filter(table -> rights.isVisible(table.name())).toList())
+          return Calls.callAdmin(client, AsyncAdmin::listTables)
               .thenApply(tables -> TableMessages.encodeTablePage(request, tables));
         });
   }
@@ -104,7 +98,9 @@ final class TableAdminService extends BigtableTableAdminGrpc.BigtableTableAdminI
     Calls.sendResponse(
         observer,
         () ->
-            callAdmin(admin -> admin.dropTable(ResourceNames.parseTableName(request.getName())))
+            Calls.callAdmin(
+                    client,
+                    admin -> admin.dropTable(ResourceNames.parseTableName(request.getName())))
                 .thenApply(_ -> Empty.getDefaultInstance()));
   }
 
@@ -114,16 +110,18 @@ final class TableAdminService extends BigtableTableAdminGrpc.BigtableTableAdminI
         observer,
         () -> {
           if (request.hasDeleteAllDataFromTable() && !request.getDeleteAllDataFromTable()) {
-            return completedFuture(Empty.getDefaultInstance());
+            // It deletes nothing, but the table must exist and be visible to the caller.
+            return describeTable(request.getName()).thenApply(_ -> Empty.getDefaultInstance());
           }
           checkArgument(
               request.getDeleteAllDataFromTable() || !request.getRowKeyPrefix().isEmpty(),
               "expected a non-empty row_key_prefix, or delete_all_data_from_table");
           AsyncTable table =
               Calls.applyDeadline(
-                  client.getGuardedTable(
+                  client.getDelegatedTable(
                       ResourceNames.parseTableName(request.getName()),
-                      AccessInterceptor.getCurrentGuard()),
+                      CallerInterceptor.getCurrentCaller(),
+                      WriteSheddingPolicy.NEVER),
                   AsyncTable::withDeadlineAfter);
           return Calls.cancelWithCall(table.deletePrefix(request.getRowKeyPrefix().toByteArray()))
               .thenApply(_ -> Empty.getDefaultInstance());
@@ -162,19 +160,12 @@ final class TableAdminService extends BigtableTableAdminGrpc.BigtableTableAdminI
   }
 
   private CompletableFuture<String> getConsistencyToken(String resourceName) {
-    return callAdmin(admin -> admin.describeTable(ResourceNames.parseTableName(resourceName)))
-        .thenApply(table -> CONSISTENCY_TOKEN_PREFIX + table.name());
+    return describeTable(resourceName).thenApply(table -> CONSISTENCY_TOKEN_PREFIX + table.name());
   }
 
-  /**
-   * Sends nothing for {@code action} after the caller's deadline, or once the caller disconnects.
-   */
-  private <T> CompletableFuture<T> callAdmin(Function<AsyncAdmin, CompletableFuture<T>> action) {
-    return Calls.cancelWithCall(
-        action.apply(
-            Calls.applyDeadline(
-                client.getGuardedAdmin(AccessInterceptor.getCurrentGuard()),
-                AsyncAdmin::withDeadlineAfter)));
+  private CompletableFuture<TableDefinition> describeTable(String resourceName) {
+    return Calls.callAdmin(
+        client, admin -> admin.describeTable(ResourceNames.parseTableName(resourceName)));
   }
 
   /** Responds with the result of {@code action}, which takes the name of the table. */
@@ -185,7 +176,9 @@ final class TableAdminService extends BigtableTableAdminGrpc.BigtableTableAdminI
     Calls.sendResponse(
         observer,
         () ->
-            callAdmin(admin -> action.apply(admin, ResourceNames.parseTableName(resourceName)))
+            Calls.callAdmin(
+                    client,
+                    admin -> action.apply(admin, ResourceNames.parseTableName(resourceName)))
                 .thenApply(table -> TableMessages.encodeTable(resourceName, table)));
   }
 }

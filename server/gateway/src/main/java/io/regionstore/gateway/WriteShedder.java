@@ -1,12 +1,10 @@
 package io.regionstore.gateway;
 
-import io.regionstore.client.AttemptGuard;
-import io.regionstore.runtime.StoreException;
+import io.regionstore.client.WriteSheddingPolicy;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 
 /** Ends the writes to unavailable regions when writes to other regions need their memory. */
-record WriteShedder(GatewayMemory memory, AttemptGuard authorization) implements AttemptGuard {
+record WriteShedder(GatewayMemory memory) implements WriteSheddingPolicy {
   /** The rest admits new calls until the shed ones have ended. */
   private static final double MAX_CALL_POOL_USAGE = 0.75;
 
@@ -17,11 +15,6 @@ record WriteShedder(GatewayMemory memory, AttemptGuard authorization) implements
    * A wait for memory fails no call, so a write may first outlast the failover of a killed server.
    */
   private static final long MIN_DELAY_WITH_WAITERS_NANOS = Duration.ofSeconds(2).toNanos();
-
-  @Override
-  public @Nullable StoreException findDenial() {
-    return authorization.findDenial();
-  }
 
   @Override
   public boolean shouldShedWrite(long unavailableNanos) {

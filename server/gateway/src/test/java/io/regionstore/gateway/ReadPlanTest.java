@@ -33,7 +33,7 @@ class ReadPlanTest {
               return new CompletableFuture<>();
             });
 
-    for (var plan = new ReadPlan("t", reader, request.build()); plan.hasNextReader(); ) {
+    for (var plan = new ReadPlan(reader, request.build()); plan.hasNextReader(); ) {
       assertThat(plan.readFirstPages(plan.takeNextBatch(), Long.MAX_VALUE, (_, _) -> {}))
           .isNotDone();
     }

@@ -39,8 +39,11 @@ class TableAdminServiceTest {
   @ParameterizedTest
   @ValueSource(strings = {"createTable", "alterTable", "dropTable"})
   void passesDeadlineAndCancellationToClient(String methodName) throws Exception {
+    var interceptor = new CallerInterceptor(/* credential= */ null);
     Server server =
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+            .addTransportFilter(interceptor)
+            .intercept(interceptor)
             .addService(new TableAdminService(createMock(GatewayClient.class)))
             .build()
             .start();

@@ -1,7 +1,6 @@
 package io.regionstore.launcher;
 
 import io.regionstore.coordination.CoordinatorSettings;
-import io.regionstore.protocol.GatewaySocket;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Settings;
@@ -14,7 +13,6 @@ import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.UUID;
 
 /** The rules for a valid {@code server.address}. Checking them resolves host names, and blocks. */
 final class AddressRules {
@@ -47,7 +45,7 @@ final class AddressRules {
 
   /**
    * Returns the name of a process without {@code server.name}. Gateways on different machines may
-   * have the same loopback address, and would confirm a change of rights for each other.
+   * have the same loopback address, and would share one record.
    */
   static String createDefaultName(Role role, Address address, Settings settings) {
     if (!isAddressAmbiguous(role, address, settings)) {
@@ -57,19 +55,6 @@ final class AddressRules {
       return address + "@" + readHostName();
     } catch (IOException unknownHostName) {
       throw createError(address, "other machines have it too, so set " + ServerSettings.NAME.key());
-    }
-  }
-
-  /** Returns the host name if other machines may have {@code address} too, and "" otherwise. */
-  static String readLoopbackHostName(Role role, Address address, Settings settings) {
-    return isAddressAmbiguous(role, address, settings) ? readHostNameOrEmpty() : "";
-  }
-
-  private static String readHostNameOrEmpty() {
-    try {
-      return readHostName();
-    } catch (IOException unknownHostName) {
-      return "";
     }
   }
 
@@ -84,31 +69,6 @@ final class AddressRules {
 
   private static String readHostName() throws IOException {
     return Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
-  }
-
-  /** Identifies the processes that reach {@code address}. Empty unless it is a loopback address. */
-  static String readLoopbackScope(Address address) {
-    return isLoopback(address) ? readNetworkScope() : "";
-  }
-
-  /** Identifies the socket that a gateway binds for {@code address}. */
-  static GatewaySocket readGatewaySocket(Address address) throws IOException {
-    String boundHost = InetAddress.getByName(address.host()).getHostAddress();
-    return GatewaySocket.newBuilder()
-        .setBoundAddress(new Address(boundHost, address.port()).toString())
-        .setScope(readNetworkScope())
-        .setHostName(readHostNameOrEmpty())
-        .build();
-  }
-
-  private static String readNetworkScope() {
-    try {
-      return Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip()
-          + " "
-          + Files.readSymbolicLink(Path.of("/proc/self/ns/net"));
-    } catch (IOException unknownScope) {
-      return UUID.randomUUID().toString(); // No other process has this scope.
-    }
   }
 
   private static void checkCoordinatorsAreLocal(

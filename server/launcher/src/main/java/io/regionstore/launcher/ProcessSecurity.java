@@ -5,12 +5,12 @@ import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.coordination.ZooKeeperStore;
 import io.regionstore.coordination.ZooKeeperTls;
-import io.regionstore.monitoring.node.NodePolicyEnforcers;
+import io.regionstore.master.Master;
+import io.regionstore.metadata.MasterRegistry;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Empty;
-import io.regionstore.protocol.GatewaySocket;
-import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.protocol.NodeMethods;
+import io.regionstore.regionserver.ShardedRegionServer;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.NettyRuntime;
@@ -21,10 +21,12 @@ import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.PeriodicTasks;
+import io.regionstore.runtime.Service;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.security.AccessControl;
 import io.regionstore.security.CertificateNames;
+import io.regionstore.security.PolicyService;
 import io.regionstore.security.SecuritySettings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -75,8 +77,7 @@ final class ProcessSecurity {
    * Binds the process's port. If the process has a credential, all its connections use TLS from
    * here on, and the result enforces the clients' rights.
    */
-  static Optional<AccessControl> listen(
-      ServerConfiguration configuration, NodeIdentity identity, NettyRuntime runtime)
+  static Optional<AccessControl> listen(ServerConfiguration configuration, NettyRuntime runtime)
       throws IOException {
     Address address = configuration.role().getRpcAddress(configuration.address());
     Credential credential = configuration.credential();
@@ -93,36 +94,52 @@ final class ProcessSecurity {
     Settings settings = configuration.settings();
     CoordinationStore store =
         ZooKeeperStore.connect(environment, settings.get(CoordinatorSettings.COORDINATORS));
-    var enforcers =
-        new NodePolicyEnforcers(
-            new ProcessContext(
-                configuration.name(),
-                configuration.address(),
-                settings,
-                environment,
-                runtime.getTransport(),
-                store),
-            identity,
-            hasRpcPort
-                ? AddressRules.readGatewaySocket(address)
-                : GatewaySocket.getDefaultInstance());
-    var accessControl = new AccessControl(environment, settings, credential, store, enforcers);
+    var accessControl = new AccessControl(environment, settings, credential, store);
     if (hasRpcPort) {
       runtime.listenWithTls(address, credential, accessControl::createGuard);
+      var context =
+          new ProcessContext(
+              configuration.name(),
+              configuration.address(),
+              settings,
+              environment,
+              runtime.getTransport(),
+              store);
+      environment.getEventLoop().execute(() -> servePolicy(ClusterBinding.bindContext(context)));
     }
     return Optional.of(accessControl);
   }
 
-  /**
-   * Called on the event loop once the process's port is bound, because a change of rights does not
-   * wait for a process that refuses connections.
-   */
+  private static void servePolicy(ProcessContext context) {
+    var registry = new MasterRegistry(context.coordinationStore());
+    new PolicyService(
+            context,
+            () ->
+                registry
+                    .read()
+                    .thenApply(claim -> claim.map(master -> Address.parse(master.getAddress()))))
+        .start();
+  }
+
+  /** Makes a master or region server, which has not started, take part in changes of rights. */
+  static void connectService(Service service, AccessControl accessControl) {
+    if (service instanceof ShardedRegionServer regionServer) {
+      regionServer.setPolicyRefresher(accessControl.getRefresher());
+      accessControl.setTableNameFinder(regionServer::findTableName);
+      accessControl.setFencedMethods(DataMethods::isDataMethod);
+    } else if (service instanceof Master master) {
+      master.setPolicyRefresher(accessControl.getRefresher());
+      accessControl.setFencedMethods(_ -> master.isActive());
+    }
+  }
+
+  /** Called on the event loop. */
   static void startAccessControl(
       ServerConfiguration configuration, NettyRuntime runtime, AccessControl accessControl) {
     if (configuration.role() == Role.COORDINATOR) {
       accessControl.servePolicyCopy(runtime.getTransport(), configuration.dataDirectory());
     }
-    accessControl.start(runtime.getTransport());
+    accessControl.start();
     accessControl.startFetchingPolicyCopies(runtime.getTransport());
     warnOfExpiry(accessControl.getCredential());
     PeriodicTasks.repeatAtInterval(

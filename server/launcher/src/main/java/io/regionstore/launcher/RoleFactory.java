@@ -61,9 +61,7 @@ record RoleFactory(ServerConfiguration configuration, NettyRuntime runtime, Proc
                   shard.transport(),
                   hooks.createDiskHook());
         };
-    if (service instanceof ShardedRegionServer regionServer) {
-      accessControl.ifPresent(control -> control.setTableNameFinder(regionServer::findTableName));
-    }
+    accessControl.ifPresent(control -> ProcessSecurity.connectService(service, control));
     return new Monitoring.Target(
         configuration.name(),
         role.toString(),
@@ -111,7 +109,7 @@ record RoleFactory(ServerConfiguration configuration, NettyRuntime runtime, Proc
             Stream.concat(Stream.of(firstShard), otherShards.stream())
                 .map(Shard::transport)
                 .toList(),
-            accessControl.orElse(null));
+            accessControl.map(AccessControl::getCredential).orElse(null));
     for (Shard shard : otherShards) {
       metricSources.add(
           new Monitoring.MetricSource(shard.environment().getEventLoop(), gateway::reportMetrics));

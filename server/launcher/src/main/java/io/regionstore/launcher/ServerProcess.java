@@ -25,7 +25,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -39,7 +38,6 @@ import org.slf4j.LoggerFactory;
 public final class ServerProcess {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServerProcess.class);
   private static final int FAILURE_STATUS = 1;
-  private static final Duration DEREGISTRATION_TIMEOUT = Duration.ofSeconds(2);
 
   private ServerProcess() {}
 
@@ -86,8 +84,7 @@ public final class ServerProcess {
     IntStream.range(1, selectShardCount(configuration)).forEach(_ -> runtime.addShard());
     NodeIdentity identity = createIdentity(configuration);
     // Binding comes first, so that a second process with this configuration touches no data.
-    Optional<AccessControl> accessControl =
-        ProcessSecurity.listen(configuration, identity, runtime);
+    Optional<AccessControl> accessControl = ProcessSecurity.listen(configuration, runtime);
     Monitoring.Target target =
         new RoleFactory(configuration, runtime, hooks).createRole(accessControl);
     EventLoop loop = target.loop();
@@ -111,21 +108,15 @@ public final class ServerProcess {
     }
     Duration stopTimeout = settings.get(ServerSettings.STOP_TIMEOUT);
     CompletableFuture<Void> startup = Futures.invokeOn(loop, service::start);
-    CompletableFuture<Void> binding =
-        configuration.role() == Role.GATEWAY ? startup : Futures.completedVoid();
     accessControl.ifPresent(
         control ->
-            Futures.logFailure(
-                binding.thenRunAsync(
-                    () -> ProcessSecurity.startAccessControl(configuration, runtime, control),
-                    loop),
-                "starting the access control"));
+            loop.execute(
+                () -> ProcessSecurity.startAccessControl(configuration, runtime, control)));
     loop.execute(
         () -> startNodeHeartbeats(identity, configuration, target, checkedService, accessControl));
     Runtime.getRuntime()
         .addShutdownHook(
-            new Thread(
-                () -> stopService(service, loop, runtime, accessControl, stopTimeout), "shutdown"));
+            new Thread(() -> stopService(service, loop, runtime, stopTimeout), "shutdown"));
     Monitoring.serve(
         configuration.role().getHttpAddress(configuration.address()),
         target,
@@ -178,7 +169,6 @@ public final class ServerProcess {
         transport,
         identity,
         service,
-        () -> accessControl.map(AccessControl::getEnforcedVersion).orElse(OptionalLong.empty()),
         receivers,
         heartbeat -> {
           if (target.service() instanceof Gateway gateway) {
@@ -187,25 +177,12 @@ public final class ServerProcess {
         });
   }
 
-  static NodeIdentity createIdentity(ServerConfiguration configuration) throws IOException {
-    NodeIdentity.Builder identity =
-        NodeIdentity.newBuilder()
-            .setName(configuration.name())
-            .setRole(configuration.role().getNodeRole())
-            .setAddress(configuration.address().toString())
-            .setLoopbackScope(
-                configuration.credential() == null
-                    ? ""
-                    : AddressRules.readLoopbackScope(configuration.address()))
-            .setLoopbackHostName(
-                AddressRules.readLoopbackHostName(
-                    configuration.role(), configuration.address(), configuration.settings()));
-    if (configuration.role() == Role.GATEWAY
-        && configuration.credential() != null
-        && identity.getLoopbackScope().isEmpty()) {
-      identity.setGatewaySocket(AddressRules.readGatewaySocket(configuration.address()));
-    }
-    return identity.build();
+  private static NodeIdentity createIdentity(ServerConfiguration configuration) {
+    return NodeIdentity.newBuilder()
+        .setName(configuration.name())
+        .setRole(configuration.role().getNodeRole())
+        .setAddress(configuration.address().toString())
+        .build();
   }
 
   private static void checkHeapSize(ServerConfiguration configuration) {
@@ -224,21 +201,12 @@ public final class ServerProcess {
   }
 
   private static void stopService(
-      Service service,
-      EventLoop loop,
-      NettyRuntime runtime,
-      Optional<AccessControl> accessControl,
-      Duration timeout) {
+      Service service, EventLoop loop, NettyRuntime runtime, Duration timeout) {
     LOGGER.info("stopping");
     try {
       Futures.invokeOn(loop, service::stop).get(timeout.toMillis(), TimeUnit.MILLISECONDS);
       // The JVM takes over 300 ms to exit, during which a request to it would get no response.
       runtime.stopListening();
-      if (service instanceof Gateway && accessControl.isPresent()) {
-        // A successor with this address on another machine cannot prove that this process exited.
-        Futures.invokeOn(loop, accessControl.get()::deregisterProcess)
-            .get(DEREGISTRATION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-      }
       LOGGER.info("stopped");
     } catch (ExecutionException | InterruptedException | TimeoutException failure) {
       LOGGER.warn("exiting without a complete handover: {}", failure.toString());

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.coordination.CoordinatorSettings;
-import io.regionstore.protocol.GatewaySocket;
 import io.regionstore.security.SecurityDirectory;
 import java.io.IOException;
 import java.net.Inet4Address;
@@ -93,23 +92,6 @@ class ServerConfigurationTest {
             "127.0.0.1:7400@" + Files.readString(Path.of("/proc/sys/kernel/hostname")).strip());
     assertThat(load(Role.GATEWAY, security + "coordinators=127.0.0.1:9").name())
         .isEqualTo("127.0.0.1:7400");
-  }
-
-  @Test
-  void identityOfSecureGatewayHasItsSocket() throws IOException {
-    new SecurityDirectory(directory).initialize(List.of("203.0.113.8"), Duration.ofDays(1));
-    ServerConfiguration configuration =
-        load(
-            Role.GATEWAY,
-            "security.mode=tls\nsecurity.credential=servers/203.0.113.8\nserver.address=203.0.113.8:9\n"
-                + REMOTE_COORDINATOR_SETTING);
-
-    GatewaySocket socket = ServerProcess.createIdentity(configuration).getGatewaySocket();
-
-    assertThat(socket.getBoundAddress()).isEqualTo("203.0.113.8:9");
-    assertThat(socket.getScope()).contains(" net:");
-    assertThat(socket.getHostName())
-        .isEqualTo(Files.readString(Path.of("/proc/sys/kernel/hostname")).strip());
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.LocateResponse;
 import io.regionstore.runtime.Failpoint;
+import io.regionstore.runtime.PolicyRefresher;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +29,7 @@ final class ActiveMaster {
   final MetadataRegion metadataRegion;
   final GrowthLimiter growthLimiter;
   final ServerMonitor monitor;
+  final PolicyPropagator policyPropagator;
   final ClockVoters clockVoters;
   final ClusterClock clock;
   final Balancer balancer;
@@ -53,7 +55,8 @@ final class ActiveMaster {
       LogService logService,
       MetadataRegion metadataRegion,
       MapPublisher publisher,
-      FailoverProbes probes) {
+      FailoverProbes probes,
+      PolicyRefresher policyRefresher) {
     this.term = term;
     this.fileService = fileService;
     this.metadataRegion = metadataRegion;
@@ -63,6 +66,7 @@ final class ActiveMaster {
     clock = new ClusterClock(term, store, clockVoters, fileService::hasOnlyMetadataReserve);
     growthLimiter = new GrowthLimiter(term.getHeapBytes(), store.getState());
     monitor = new ServerMonitor(term, store, publisher, clock, clockVoters, growthLimiter);
+    policyPropagator = new PolicyPropagator(term, store, monitor, policyRefresher);
     var reconciler = new Reconciler(term, store, monitor, logService);
     var priorities = new TakeoverPriorities(store.getState(), monitor.getLocatedRegionIds());
     recovery = new ServerRecovery(term, store, monitor, logService, reconciler, priorities);
@@ -114,7 +118,10 @@ final class ActiveMaster {
 
   /** Takes the metadata region over from the previous term, and starts to act on its rows. */
   static CompletableFuture<ActiveMaster> activate(
-      MasterTerm term, FileServiceClient fileService, FailoverProbes probes) {
+      MasterTerm term,
+      FileServiceClient fileService,
+      FailoverProbes probes,
+      PolicyRefresher policyRefresher) {
     var logService = new ReplicatedLogService(term.getContext(), fileService);
     return RootStorage.takeOver(term, logService, fileService)
         .thenCombine(
@@ -129,10 +136,19 @@ final class ActiveMaster {
                     .loadState()
                     .thenCompose(
                         state -> term.computeForActivation(() -> new MapPublisher(term, state)))
-                    .thenApply(
-                        publisher ->
+                    .thenCombine(
+                        // The predecessor is fenced, so it confirms no change that this read
+                        // misses.
+                        term.retry(() -> policyRefresher.refreshPolicy(term.getLoop())),
+                        (publisher, _) ->
                             new ActiveMaster(
-                                term, fileService, logService, region, publisher, probes)));
+                                term,
+                                fileService,
+                                logService,
+                                region,
+                                publisher,
+                                probes,
+                                policyRefresher)));
   }
 
   CompletableFuture<CommitResponse> commit(CommitRequest request) {

@@ -20,6 +20,7 @@ import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.MetricSink;
+import io.regionstore.runtime.PolicyRefresher;
 import io.regionstore.runtime.Service;
 import java.util.List;
 import java.util.Optional;
@@ -61,6 +62,8 @@ public final class Master implements Service {
     serveIfActive(ClusterMethods.REGISTER, (master, request) -> master.monitor.register(request));
     serveIfActive(
         MasterElection.LIST_SERVERS, (master, request) -> completedFuture(master.listServers()));
+    serveIfActive(
+        ClusterMethods.PROPAGATE_POLICY, (master, _) -> master.policyPropagator.propagatePolicy());
     serveIfActive(ClusterMethods.COMMIT, ActiveMaster::commit);
     serveIfActive(ClusterMethods.PROBE_MASTER, (master, request) -> master.probe());
 
@@ -174,6 +177,15 @@ public final class Master implements Service {
   /** Makes the election consider {@code hasValidCertificate}. May be called from any thread. */
   public void setCertificateCheck(BooleanSupplier hasValidCertificate) {
     election.setCertificateCheck(hasValidCertificate);
+  }
+
+  /** Call it before {@link #start}. See {@link PolicyPropagator}. */
+  public void setPolicyRefresher(PolicyRefresher policyRefresher) {
+    election.setPolicyRefresher(policyRefresher);
+  }
+
+  public boolean isActive() {
+    return election.findActiveMaster() != null;
   }
 
   /** Returns the address of the active master, which may be this one. */

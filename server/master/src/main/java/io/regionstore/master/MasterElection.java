@@ -16,6 +16,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.PolicyRefresher;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -99,6 +100,7 @@ final class MasterElection {
   private long lastResignationNanos;
   private long lastRegistryReadNanos;
   private long lastValidCertificateNanos;
+  private volatile PolicyRefresher policyRefresher = PolicyRefresher.NONE;
   private volatile BooleanSupplier hasValidCertificate = () -> true;
   private Consumer<ActiveMaster> activationListener = _ -> {};
 
@@ -134,6 +136,10 @@ final class MasterElection {
       case Active(var master) -> master.term.end("the process is stopping");
       case Standby _, Claiming _, Stopped _ -> {}
     }
+  }
+
+  void setPolicyRefresher(PolicyRefresher policyRefresher) {
+    this.policyRefresher = policyRefresher;
   }
 
   void setCertificateCheck(BooleanSupplier hasValidCertificate) {
@@ -286,7 +292,8 @@ final class MasterElection {
     term.addCleanup(() -> ended.complete(null));
     term.runInBackground(
         term.require(
-                Futures.invoke(() -> ActiveMaster.activate(term, fileService, probes)),
+                Futures.invoke(
+                    () -> ActiveMaster.activate(term, fileService, probes, policyRefresher)),
                 "the activation")
             .thenAccept(
                 master -> {

@@ -368,6 +368,16 @@ final class ServerMonitor {
     mapVersionsByUnfencedId.put(serverId, 0L);
   }
 
+  /** Returns the live servers, and the dead ones that can still acknowledge requests. */
+  List<Long> listUnfencedServerIds() {
+    return Stream.concat(sessionsById.keySet().stream(), mapVersionsByUnfencedId.keySet().stream())
+        .toList();
+  }
+
+  boolean isUnfenced(long serverId) {
+    return sessionsById.containsKey(serverId) || mapVersionsByUnfencedId.containsKey(serverId);
+  }
+
   void recordFence(long serverId) {
     mapVersionsByUnfencedId.remove(serverId);
     schemaWaiters.completeWaiters();

@@ -52,6 +52,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -66,6 +67,10 @@ final class TestCluster {
   final Simulation simulation;
   final ProcessContext client;
   final FileServiceClient fileService;
+
+  /** Takes the name of the master or region server that reads the policy. */
+  Function<String, CompletableFuture<Void>> policyReader = _ -> Futures.completedVoid();
+
   private final Map<String, SimulatedProcess> processesByName = new TreeMap<>();
   private final Map<String, Service> servicesByName = new TreeMap<>();
   private final Map<String, SimulatedDisk> disksByName = new TreeMap<>();
@@ -105,6 +110,11 @@ final class TestCluster {
                   disksByName.computeIfAbsent(
                       name, _ -> new SimulatedDisk(simulation.getRandom())));
         };
+    if (service instanceof Master master) {
+      master.setPolicyRefresher(_ -> policyReader.apply(name));
+    } else if (service instanceof RegionServer server) {
+      server.setPolicyRefresher(_ -> policyReader.apply(name));
+    }
     processesByName.put(name, process);
     servicesByName.put(name, service);
     Futures.logFailure(service.start(), name);

@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpsServer;
 import io.regionstore.monitoring.HttpEndpoint.Response;
 import io.regionstore.monitoring.HttpEndpoint.Sensitivity;
 import io.regionstore.rpc.Credential;
+import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.security.AccessControl;
 import io.regionstore.security.Caller;
@@ -15,6 +16,7 @@ import io.regionstore.security.Right;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.Optional;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -24,6 +26,8 @@ import javax.net.ssl.SSLPeerUnverifiedException;
  * balancers and container runtimes probe the health routes without one.
  */
 final class HttpSecurity {
+  private static final Duration POLICY_READ_TIMEOUT = Duration.ofSeconds(1);
+
   private final AccessControl accessControl;
 
   HttpSecurity(AccessControl accessControl) {
@@ -54,6 +58,8 @@ final class HttpSecurity {
     try {
       var certificate = (X509Certificate) exchange.getSSLSession().getPeerCertificates()[0];
       Caller caller = accessControl.identifyCaller(certificate);
+      // No change of rights waits for this port. Without a quorum, the last policy applies.
+      Futures.awaitEnd(accessControl.refreshForRequest(POLICY_READ_TIMEOUT)).join();
       if (sensitivity == Sensitivity.METRICS) {
         caller.getRecoveryRights().checkRight(Right.READ, ClientRights.ALL_TABLES);
       } else {

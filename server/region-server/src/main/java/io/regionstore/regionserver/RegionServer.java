@@ -27,6 +27,7 @@ import io.regionstore.protocol.RequestReport;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.region.ProcessBudgets;
 import io.regionstore.region.RegionHost;
+import io.regionstore.rpc.CurrentCaller;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
@@ -34,6 +35,7 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.MetricSink;
 import io.regionstore.runtime.OutageProbe;
 import io.regionstore.runtime.PeriodicTasks;
+import io.regionstore.runtime.PolicyRefresher;
 import io.regionstore.runtime.Service;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
@@ -105,6 +107,7 @@ public final class RegionServer implements Service {
   private boolean isDraining;
   private volatile boolean isWarmingUp;
   private volatile boolean hasServedLoad;
+  private volatile PolicyRefresher policyRefresher = PolicyRefresher.NONE;
   private volatile BooleanSupplier hasValidCertificate = () -> true;
 
   /** Creates the only shard of {@code process}. */
@@ -144,6 +147,8 @@ public final class RegionServer implements Service {
     serveOnHost(DataMethods.SCAN, RegionHost::scan);
     serveOnHost(DataMethods.MULTI_SCAN, RegionHost::scanRanges);
     transport.serve(ClusterMethods.HEARTBEAT, this::respondToHeartbeat);
+    transport.serve(
+        ClusterMethods.REFRESH_POLICY, serverId -> replyEmpty(refreshPolicy(serverId.getValue())));
     transport.serve(ClusterMethods.OPEN_REGIONS, request -> replyEmpty(openRegions(request)));
     transport.serve(
         ClusterMethods.RELEASE_REGION,
@@ -201,6 +206,11 @@ public final class RegionServer implements Service {
   /** Prepares this JVM for its first recovery. Any thread but the event loop may call it. */
   public void warmUp() {
     RegionHost.warmUpReplay(process, fileService);
+  }
+
+  /** Call it before {@link #start}. */
+  public void setPolicyRefresher(PolicyRefresher policyRefresher) {
+    this.policyRefresher = policyRefresher;
   }
 
   /** Makes the heartbeats report {@code hasValidCertificate}. May be called from any thread. */
@@ -294,8 +304,16 @@ public final class RegionServer implements Service {
         .thenCompose(
             response -> {
               membership = new Joining(response.getServerId());
-              return logService.createLog(response.getServerId());
+              // No change of rights before the registration has waited for this incarnation.
+              return policyRefresher
+                  .refreshPolicy(process.environment().getEventLoop())
+                  .thenCompose(_ -> logService.createLog(response.getServerId()));
             });
+  }
+
+  private CompletableFuture<Void> refreshPolicy(long serverId) {
+    var _ = getIncarnation(serverId); // Another process at the same address must not confirm.
+    return policyRefresher.refreshPolicy(process.environment().getEventLoop());
   }
 
   private void startHost(WriteAheadLog log) {
@@ -413,20 +431,23 @@ public final class RegionServer implements Service {
    * it or is fenced, and the read barrier excludes the fence.
    */
   private CompletableFuture<LocateResponse> locate(LocateRequest request) {
+    // A fenced server may have outdated rights, so the master checks them again.
+    var masterMethod = DataMethods.LOCATE.withCaller(CurrentCaller.getCaller().identity());
     return membership instanceof Joined joined
             && joined.log.getLogId() == lookupServerId
             && !joined.mayBeDeposed()
-        ? joined.log.awaitReadBarrier().thenCompose(_ -> locateInMap(request))
-        : master.call(DataMethods.LOCATE, request);
+        ? joined.log.awaitReadBarrier().thenCompose(_ -> locateInMap(request, masterMethod))
+        : master.call(masterMethod, request);
   }
 
   /** Only the master can say that a table does not exist. */
-  private CompletableFuture<LocateResponse> locateInMap(LocateRequest request) {
+  private CompletableFuture<LocateResponse> locateInMap(
+      LocateRequest request, RpcMethod<LocateRequest, LocateResponse> masterMethod) {
     Optional<LocateResponse> response = cluster.locate(request);
     response.ifPresent(locatedRegionIds::addLocatedRegion);
     return response
         .map(CompletableFuture::completedFuture)
-        .orElseGet(() -> master.call(DataMethods.LOCATE, request));
+        .orElseGet(() -> master.call(masterMethod, request));
   }
 
   private ClusterInfo describeCluster() {

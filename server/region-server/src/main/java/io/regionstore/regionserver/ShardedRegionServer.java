@@ -6,6 +6,7 @@ import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.MetricSink;
 import io.regionstore.runtime.PeriodicTasks;
+import io.regionstore.runtime.PolicyRefresher;
 import io.regionstore.runtime.Service;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -104,6 +105,11 @@ public final class ShardedRegionServer implements Service {
   /** See {@link RegionServer#setCertificateCheck}. Each shard calls the check on its own loop. */
   public void setCertificateCheck(BooleanSupplier hasValidCertificate) {
     shards.forEach(shard -> shard.server.setCertificateCheck(hasValidCertificate));
+  }
+
+  /** See {@link RegionServer#setPolicyRefresher}. */
+  public void setPolicyRefresher(PolicyRefresher policyRefresher) {
+    shards.forEach(shard -> shard.server.setPolicyRefresher(policyRefresher));
   }
 
   /** Returns whether a shard has had a substantial request rate. May be called from any thread. */

@@ -124,6 +124,22 @@ class RequestValidationTest {
         "table_name: $T" + (" entries { row_key: 'a'" + mutations + " }").repeat(2));
   }
 
+  /** Google's clients retry the RESOURCE_EXHAUSTED of gRPC's own limit. */
+  @Test
+  void rejectsOversizedRequestAsInvalid() {
+    var request =
+        MutateRowRequest.newBuilder()
+            .setTableName(TABLE_NAME)
+            .setRowKey(ByteString.copyFromUtf8("a"));
+    request
+        .addMutationsBuilder()
+        .getSetCellBuilder()
+        .setFamilyName("f")
+        .setValue(ByteString.copyFrom(new byte[70 << 20]));
+
+    assertStatus(Status.Code.INVALID_ARGUMENT, "MutateRow", request.build());
+  }
+
   @Test
   void appliesValidEntryBehindInvalidEntriesOfSameRow() throws IOException {
     String entry = " entries { row_key: 'mixed' mutations { set_cell { family_name: 'g' } } }";

@@ -200,6 +200,7 @@ final class Connection {
       var caller =
           new CurrentCaller(
               client.getAddress().toString(),
+              options.caller(),
               options.clusterId(),
               isStrict ? nowNanos - getAgeNanos() : nowNanos,
               timeoutNanos,

@@ -226,12 +226,14 @@ class SecureClusterTest {
   }
 
   @Test
-  void revocationFailsWhileAGatewayIsPaused() throws IOException {
+  void revocationAppliesToPausedGateway() throws IOException {
     cluster.createClient("revoked", "shared read");
+    cluster.callGateway(
+        "revoked", channel -> assertThat(readTable(channel, "shared")).contains("value"));
 
     cluster.getProcesses().signalProcess("gateway-1", Signal.STOP);
     try {
-      cluster.executeAs("admin", "security revoke revoked").expectError(1, "[gateway-1]");
+      cluster.executeAs("admin", "security revoke revoked").expectSuccess();
     } finally {
       cluster.getProcesses().signalProcess("gateway-1", Signal.CONT);
     }
@@ -261,15 +263,17 @@ class SecureClusterTest {
                 .hasMessageStartingWith("PERMISSION_DENIED"));
     cluster.executeAs("admin", "security revoke denied").expectSuccess();
     cluster.executeAs("denied", "security grant denied * admin").expectError(1, "has no rights");
-    // The request exceeds its size limit, so only a denial before its receipt has this status.
-    var oversizedRequest = DropRowRangeRequest.newBuilder().setName("x".repeat(3 << 20)).build();
+    var rangeDeletion =
+        DropRowRangeRequest.newBuilder()
+            .setName(deletion.getName())
+            .setDeleteAllDataFromTable(true)
+            .build();
     cluster.callGateway(
         "denied",
         channel ->
             assertThatThrownBy(
                     () ->
-                        BigtableTableAdminGrpc.newBlockingStub(channel)
-                            .dropRowRange(oversizedRequest))
+                        BigtableTableAdminGrpc.newBlockingStub(channel).dropRowRange(rangeDeletion))
                 .hasMessageStartingWith("PERMISSION_DENIED"));
 
     var auditLines = new ArrayList<String>();
@@ -359,8 +363,7 @@ class SecureClusterTest {
           assertThat(readTable(channel, "shared")).contains("value");
           assertThatThrownBy(() -> readTable(channel, "private"))
               .hasMessageContainingAll("PERMISSION_DENIED", "no right on table 'private'");
-          MutateRowRequest write =
-              MutateRowRequest.newBuilder().setTableName(INSTANCE + "/tables/shared").build();
+          MutateRowRequest write = GatewayRevocationTest.createWrite(INSTANCE + "/tables/shared");
           assertThatThrownBy(() -> BigtableGrpc.newBlockingStub(channel).mutateRow(write))
               .hasMessageContaining("lacks the write right");
           ListTablesResponse tables =

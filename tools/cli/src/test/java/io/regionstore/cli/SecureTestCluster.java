@@ -41,7 +41,8 @@ final class SecureTestCluster {
             directory,
             TestCluster.STABLE_OPTIONS,
             "--secure --gateway --region-servers 2 --file-servers 3",
-            "--set security.rights-refresh-interval=100ms");
+            // No test may pass because of a periodic read.
+            "--set security.rights-refresh-interval=1h");
     this.processes = LocalCluster.open(directory);
   }
 

@@ -10,9 +10,7 @@ import io.regionstore.runtime.PeriodicTasks;
 import io.regionstore.runtime.Service;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * Sends one node's heartbeats: periodically, and without delay when its status changes. Confined to
@@ -26,19 +24,15 @@ final class HeartbeatSender {
   private final EventLoop loop;
   private final NodeIdentity identity;
   private final Service service;
-  private final Supplier<OptionalLong> policyVersion;
+
   private final Consumer<NodeHeartbeat> receiver;
   private final long startNanos;
   private NodeHeartbeat lastHeartbeat = NodeHeartbeat.getDefaultInstance();
   private long lastSendNanos;
 
   HeartbeatSender(
-      EventLoop loop,
-      NodeIdentity identity,
-      Service service,
-      Supplier<OptionalLong> policyVersion,
-      Consumer<NodeHeartbeat> receiver) {
-    this.policyVersion = policyVersion;
+      EventLoop loop, NodeIdentity identity, Service service, Consumer<NodeHeartbeat> receiver) {
+
     this.loop = loop;
     this.identity = identity;
     this.service = service;
@@ -78,7 +72,7 @@ final class HeartbeatSender {
             .setHasUnreachableRegions(service.hasUnreachableRegions())
             .addAllAwaitedNodeNames(service.getAwaitedNodeNames())
             .addAllAwaitedDiskServerNames(service.getAwaitedDiskServerNames());
-    policyVersion.get().ifPresent(heartbeat::setPolicyVersion);
+
     if (!heartbeat.build().equals(lastHeartbeat)
         || loop.getMonotonicNanos() - lastSendNanos >= HEARTBEAT_INTERVAL.toNanos()) {
       lastHeartbeat = heartbeat.setSequenceNumber(heartbeat.getSequenceNumber() + 1).build();

@@ -52,7 +52,7 @@ final class LossDeclarer {
         .fetchInventory()
         .thenCompose(
             inventory ->
-                checkNodeIsDown(nodeName, inventory, inventory.liveness())
+                checkNodeIsDown(nodeName, inventory.liveness())
                     .thenCompose(
                         _ ->
                             inventory
@@ -66,9 +66,8 @@ final class LossDeclarer {
    * The heartbeat of a node that has just died is still listed, so only a later one proves that it
    * runs.
    */
-  private CompletableFuture<Void> checkNodeIsDown(
-      String nodeName, NodeInventory inventory, Liveness liveness) {
-    NodeHeartbeat heartbeat = inventory.findHeartbeat(nodeName, liveness).orElse(null);
+  private CompletableFuture<Void> checkNodeIsDown(String nodeName, Liveness liveness) {
+    NodeHeartbeat heartbeat = liveness.heartbeatsByName().get(nodeName);
     if (heartbeat == null) {
       return liveness.isComplete()
           ? Futures.completedVoid()
@@ -88,7 +87,7 @@ final class LossDeclarer {
                       .equals(heartbeat),
                   "node '%s' is running at %s: a live process cannot be declared lost, so stop it first"
                       .formatted(nodeName, heartbeat.getIdentity().getAddress()));
-              return checkNodeIsDown(nodeName, inventory, laterLiveness);
+              return checkNodeIsDown(nodeName, laterLiveness);
             });
   }
 
@@ -152,7 +151,7 @@ final class LossDeclarer {
 
   private static List<NodeRecord> markLost(
       String nodeName, List<NodeRecord> records, boolean isKnownElsewhere) {
-    Predicate<NodeRecord> hasName = record -> NodeRecordSet.formatName(record).equals(nodeName);
+    Predicate<NodeRecord> hasName = record -> record.getIdentity().getName().equals(nodeName);
     if (!isKnownElsewhere && records.stream().noneMatch(hasName)) {
       throw new StoreException(
           ErrorCode.NOT_FOUND,

@@ -28,7 +28,7 @@ record NodeInventory(Liveness liveness, List<NodeRecord> records, List<Member> m
     // Each source replaces what the less reliable ones before it state about a node.
     var nodesByName = new TreeMap<String, NodeSummary.Builder>();
     awaitedNodes.forEach((name, identity) -> nodesByName.put(name, summarizeAbsentNode(identity)));
-    for (NodeRecord record : NodeRecordSet.filterCurrentRecords(records)) {
+    for (NodeRecord record : records) {
       if (record.getIsDeclaredLost()) {
         nodesByName.remove(record.getIdentity().getName());
       } else {
@@ -62,22 +62,6 @@ record NodeInventory(Liveness liveness, List<NodeRecord> records, List<Member> m
                             .thenComparing(NodeIdentity::getAddress)))
                 .toList())
         .build();
-  }
-
-  /**
-   * Returns a heartbeat of the process {@code nodeName}, which may be the name of a displaced one.
-   */
-  Optional<NodeHeartbeat> findHeartbeat(String nodeName, Liveness source) {
-    return Optional.ofNullable(source.heartbeatsByName().get(nodeName))
-        .or(
-            () ->
-                records.stream()
-                    .filter(record -> NodeRecordSet.formatName(record).equals(nodeName))
-                    .flatMap(
-                        record ->
-                            Stream.ofNullable(
-                                source.heartbeatsByIdentity().get(record.getIdentity())))
-                    .findFirst());
   }
 
   Optional<Member> findMember(String nodeName) {

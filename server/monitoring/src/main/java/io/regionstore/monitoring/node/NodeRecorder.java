@@ -7,9 +7,11 @@ import io.regionstore.protocol.NodeRecord;
 import io.regionstore.protocol.NodeRoles;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.PeriodicTasks;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -27,7 +29,6 @@ final class NodeRecorder {
   private final NodeRegistry registry;
   private final Master master;
   private final NodeEventDetector eventDetector;
-  private final StaleHeartbeatFilter heartbeatFilter = new StaleHeartbeatFilter();
 
   NodeRecorder(
       ProcessContext context, NodeRegistry registry, Master master, ClusterHistory history) {
@@ -71,22 +72,13 @@ final class NodeRecorder {
         .thenApply(
             liveness ->
                 applyLiveness(
-                    addClockVoters(removeTombstones(records, liveness)),
-                    heartbeatFilter.filterHeartbeats(records, liveness),
-                    context.environment().getWallClockMicros()))
+                    addClockVoters(records), liveness, context.environment().getWallClockMicros()))
         .thenApply(
             newRecords -> {
-              List<NodeRecord> currentRecords = NodeRecordSet.filterCurrentRecords(newRecords);
-              removeVotesOfLostNodes(currentRecords);
-              eventDetector.observeRecords(currentRecords);
+              removeVotesOfLostNodes(newRecords);
+              eventDetector.observeRecords(newRecords);
               return newRecords;
             });
-  }
-
-  private static List<NodeRecord> removeTombstones(List<NodeRecord> records, Liveness liveness) {
-    var recordSet = new NodeRecordSet(records);
-    recordSet.removeTombstones(liveness);
-    return recordSet.listRecords();
   }
 
   /**
@@ -114,24 +106,35 @@ final class NodeRecorder {
 
   static List<NodeRecord> applyLiveness(
       List<NodeRecord> records, Liveness liveness, long nowMicros) {
-    var recordSet =
-        new NodeRecordSet(
-            records.stream()
-                .map(
-                    record ->
-                        liveness.isComplete() && !record.hasDownSinceMicros()
-                            ? record.toBuilder().setDownSinceMicros(nowMicros).build()
-                            : record)
-                .toList());
-    recordSet.applyHeartbeats(liveness);
-    List<NodeRecord> newRecords = recordSet.listRecords();
+    var recordsByName = new TreeMap<String, NodeRecord>();
+    for (NodeRecord record : records) {
+      recordsByName.put(
+          record.getIdentity().getName(),
+          liveness.isComplete() && !record.hasDownSinceMicros()
+              ? record.toBuilder().setDownSinceMicros(nowMicros).build()
+              : record);
+    }
+    liveness
+        .heartbeatsByName()
+        .forEach(
+            (name, heartbeat) -> {
+              // Of several processes with one name, the recorded one stays, so that the record is
+              // stable.
+              NodeRecord record = recordsByName.getOrDefault(name, NodeRecord.getDefaultInstance());
+              boolean isRunning = liveness.heartbeatsByIdentity().containsKey(record.getIdentity());
+              recordsByName.put(
+                  name,
+                  NodeRecord.newBuilder()
+                      .setIdentity(isRunning ? record.getIdentity() : heartbeat.getIdentity())
+                      .build());
+            });
+    Collection<NodeRecord> newRecords = recordsByName.values();
     Set<NodeRecord> evictedRecords =
         newRecords.stream()
             .filter(
                 record ->
                     record.hasDownSinceMicros()
-                        && (record.getIsDisplaced()
-                            || !NodeRoles.hasDataDirectory(record.getIdentity().getRole())))
+                        && !NodeRoles.hasDataDirectory(record.getIdentity().getRole()))
             .sorted(Comparator.comparingLong(NodeRecord::getDownSinceMicros).reversed())
             .skip(MAX_DOWN_DISKLESS_NODE_COUNT)
             .collect(Collectors.toSet());

@@ -36,7 +36,7 @@ final class NodeRegistry {
 
   /** Returns the name of the node at {@code address}, or that address if no record has it. */
   static String getNameAt(Address address, List<NodeRecord> records) {
-    return NodeRecordSet.filterCurrentRecords(records).stream()
+    return records.stream()
         .map(NodeRecord::getIdentity)
         .filter(node -> node.getAddress().equals(address.toString()))
         .map(NodeIdentity::getName)
@@ -102,7 +102,10 @@ final class NodeRegistry {
                         NodeRegistryRecord::getFormatVersion,
                         FORMAT_VERSION))
             .map(NodeRegistryRecord::getNodesList)
-            .orElse(List.of());
+            .orElse(List.of())
+            .stream()
+            .filter(record -> !record.getIsDisplaced())
+            .toList();
     return cachedRecords;
   }
 }

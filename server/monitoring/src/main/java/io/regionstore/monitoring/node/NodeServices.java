@@ -20,9 +20,7 @@ import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Service;
 import io.regionstore.runtime.Settings;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** Starts the parts of this package that a role runs. Each method runs on the event loop. */
 public final class NodeServices {
@@ -37,14 +35,12 @@ public final class NodeServices {
       Transport transport,
       NodeIdentity identity,
       Service service,
-      Supplier<OptionalLong> policyVersion,
       List<Address> receivers,
       Consumer<NodeHeartbeat> forwarder) {
     new HeartbeatSender(
             loop,
             identity,
             service,
-            policyVersion,
             heartbeat -> {
               HeartbeatSender.broadcastHeartbeat(transport, receivers, heartbeat);
               forwarder.accept(heartbeat);
@@ -86,9 +82,6 @@ public final class NodeServices {
               transport, listCoordinatorRpcAddresses(context.settings()), heartbeat);
           return completedFuture(Empty.getDefaultInstance());
         });
-    transport.serve(
-        NodePolicyEnforcers.READ_DEPLOYMENT,
-        _ -> NodePolicyEnforcers.readDeployment(context.coordinationStore()));
     if (service instanceof Master master) {
       transport.serve(
           NodeMethods.GET_CACHED_NODE_REGISTRY,

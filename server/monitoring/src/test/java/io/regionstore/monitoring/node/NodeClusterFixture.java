@@ -27,7 +27,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -68,9 +67,9 @@ abstract class NodeClusterFixture {
   final Map<String, SimulatedDisk> disksByName = new HashMap<>();
   final Map<String, Master> mastersByName = new HashMap<>();
   final Map<String, ClusterHistory> historiesByName = new HashMap<>();
-  final Map<String, Long> policyVersionsByName = new HashMap<>();
+
   final Set<String> invalidCertificateNames = new HashSet<>();
-  final Set<String> unregisteredNames = new HashSet<>();
+
   RegionStoreClient client;
   AsyncAdmin admin;
   private boolean hasQuorum = true;
@@ -144,10 +143,6 @@ abstract class NodeClusterFixture {
             .setAddress(address.toString())
             .build(),
         service,
-        () ->
-            unregisteredNames.contains(nodeName)
-                ? OptionalLong.empty()
-                : OptionalLong.of(policyVersionsByName.getOrDefault(nodeName, 0L)),
         role == NodeRole.GATEWAY
             ? List.of(Simulation.getDefaultAddress("master-1"))
             : NodeServices.listCoordinatorRpcAddresses(SETTINGS),

@@ -8,22 +8,66 @@ import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.DeleteRangeResponse;
 import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.WriteResponse;
+import io.regionstore.rpc.CallerIdentity;
+import io.regionstore.rpc.CurrentCaller;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A denial ends the retries, and reports no effect only if every attempt was rejected. */
-class AttemptGuardTest extends SimulatedClientTest {
+/**
+ * A gateway's calls carry their caller. A denial ends the retries, and reports no effect only if
+ * every attempt was rejected.
+ */
+class DelegatedCallTest extends SimulatedClientTest {
   private static final Rejection OFFLINE =
       Rejection.newBuilder().setReason(Rejection.Reason.OFFLINE).build();
 
+  private static final CallerIdentity CALLER = new CallerIdentity("app", 1);
+  private static final CallerIdentity OTHER_CALLER = new CallerIdentity("other", 1);
+
   private int attemptCount;
-  private final AttemptGuard guard =
-      () -> attemptCount == 0 ? null : new StoreException(ErrorCode.PERMISSION_DENIED, "revoked");
+
+  @Test
+  void writesOfTwoCallersShareNoRequest() {
+    var callers = new ArrayList<CallerIdentity>();
+    List<AsyncTable> tables = List.of(getTable(CALLER), getTable(OTHER_CALLER), getTable(CALLER));
+    tables.forEach(each -> await(each.put("key", "f", "q", "value")));
+    firstServer.serve(
+        DataMethods.WRITE,
+        _ -> {
+          callers.add(CurrentCaller.getCaller().identity());
+          return WriteResponse.getDefaultInstance();
+        });
+
+    tables.stream().map(each -> each.put("key", "f", "q", "value")).toList().forEach(this::await);
+
+    assertThat(callers).containsExactly(CALLER, OTHER_CALLER);
+  }
+
+  @Test
+  void callerLearnsNothingFromLookupOfAnother() {
+    await(getTable(OTHER_CALLER).put("key", "f", "q", "value"));
+    for (FakeServer server : cluster.servers) {
+      server.serve(
+          DataMethods.LOCATE,
+          _ -> {
+            throw new StoreException(
+                ErrorCode.PERMISSION_DENIED,
+                "denied to " + CurrentCaller.getCaller().identity().clientName());
+          });
+    }
+
+    assertThatThrownBy(() -> await(getTable(CALLER).put("key", "absent", "q", "value")))
+        .hasMessageContaining("denied to app");
+    await(getTable(OTHER_CALLER).put("key", "f", "q", "value"));
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -33,7 +77,7 @@ class AttemptGuardTest extends SimulatedClientTest {
         isAmbiguous,
         () -> WriteResponse.newBuilder().addRejections(OFFLINE).build());
 
-    assertDenied(getGuardedTable().put("key", "f", "q", "value"), isAmbiguous);
+    assertDenied(getTable(CALLER).put("key", "f", "q", "value"), isAmbiguous);
   }
 
   @ParameterizedTest
@@ -44,7 +88,7 @@ class AttemptGuardTest extends SimulatedClientTest {
         isAmbiguous,
         () -> DeleteRangeResponse.newBuilder().setRejection(OFFLINE).build());
 
-    assertDenied(getGuardedTable().deleteRange(encodeUtf8("a"), encodeUtf8("b")), isAmbiguous);
+    assertDenied(getTable(CALLER).deleteRange(encodeUtf8("a"), encodeUtf8("b")), isAmbiguous);
   }
 
   @ParameterizedTest
@@ -59,12 +103,13 @@ class AttemptGuardTest extends SimulatedClientTest {
         });
 
     assertDenied(
-        ((GatewayClient) client).getGuardedAdmin(guard).dropTable(FakeCluster.TABLE_NAME),
+        ((GatewayClient) client).getDelegatedAdmin(CALLER).dropTable(FakeCluster.TABLE_NAME),
         isAmbiguous);
   }
 
-  private AsyncTable getGuardedTable() {
-    return ((GatewayClient) client).getGuardedTable(FakeCluster.TABLE_NAME, guard);
+  private AsyncTable getTable(CallerIdentity caller) {
+    return ((GatewayClient) client)
+        .getDelegatedTable(FakeCluster.TABLE_NAME, caller, WriteSheddingPolicy.NEVER);
   }
 
   private <Q, R> void failAttempts(
@@ -72,7 +117,9 @@ class AttemptGuardTest extends SimulatedClientTest {
     firstServer.serve(
         method,
         _ -> {
-          attemptCount++;
+          if (++attemptCount > 1 && CurrentCaller.getCaller().identity().equals(CALLER)) {
+            throw new StoreException(ErrorCode.PERMISSION_DENIED, "revoked");
+          }
           if (isAmbiguous) {
             throw new StoreException(ErrorCode.OUTCOME_UNKNOWN, "injected");
           }
@@ -88,6 +135,6 @@ class AttemptGuardTest extends SimulatedClientTest {
             RegionStoreException.class,
             failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));
     runForMillis(60_000);
-    assertThat(attemptCount).isOne();
+    assertThat(attemptCount).isEqualTo(2);
   }
 }
