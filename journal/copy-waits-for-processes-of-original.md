@@ -1,5 +1,7 @@
 # A copy of a cluster waited for the original's processes
 
+Superseded: [the servers now enforce a gateway's rights](rights-in-the-servers.md), and the tracking of processes that this entry describes is deleted.
+
 **Found by** an independent model tester. In a copy that ran without a gateway, every `grant` failed and named the original's gateway.
 
 **Cause.** A registration ended only the displaced records of another deployment id. A current one remained, and its probe reached the original.

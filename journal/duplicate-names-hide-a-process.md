@@ -1,5 +1,7 @@
 # Two processes with one name count as one
 
+Superseded: [the servers now enforce a gateway's rights](rights-in-the-servers.md), and the tracking of processes that this entry describes is deleted.
+
 **Found by** an independent model tester. A second gateway started from a copied configuration, and was paused. `security revoke` succeeded, and that gateway then accepted a put of the revoked client.
 
 **Cause.** The registry and the heartbeats are keyed by name, so one process confirms for both. Only a file server checks that its name is unused.

@@ -1,5 +1,7 @@
 # A gateway that had exited blocked changes of rights
 
+Superseded: [the servers now enforce a gateway's rights](rights-in-the-servers.md), and the tracking of processes that this entry describes is deleted.
+
 **Found by** an independent model tester. `security grant` failed after 22 s, and named a gateway that no longer ran.
 
 | trigger | cause | fix | test in `NodePolicyEnforcersTest` |

@@ -1,5 +1,7 @@
 # A gateway served one cluster under the rights of another
 
+Superseded: [the servers now enforce a gateway's rights](rights-in-the-servers.md), and the tracking of processes that this entry describes is deleted.
+
 **Found by** an independent model tester. The gateway of a copied cluster had the copy's `coordinators` and the original's `gateway.seeds`.
 It stored a put in the original for a client that had no right there, and confirmed the original's changes of rights with the copy's version.
 

@@ -1,5 +1,7 @@
 # A gateway was ready before it had read the rights
 
+Superseded: [the servers now enforce a gateway's rights](rights-in-the-servers.md), and the tracking of processes that this entry describes is deleted.
+
 **Found by** an independent model tester. A gateway with TLS started while cut off from the coordinators. `/health/ready` returned 200, and it rejected every call.
 
 **Cause.** Its readiness depended only on its bound port.

@@ -1,5 +1,7 @@
 # Running processes counted as stopped after the coordinators had moved
 
+Superseded: [the servers now enforce a gateway's rights](rights-in-the-servers.md), and the tracking of processes that this entry describes is deleted.
+
 **Found by** an independent model tester. All coordinators restarted at a new IP address, and the other processes kept the old list. `security revoke` succeeded, and the client could still write.
 
 **Cause.** Such a move changes the deployment id, as a copy does. A registration [ended every record of another id](copy-waits-for-processes-of-original.md).

@@ -1,5 +1,7 @@
 # A revocation ignored a gateway after a return to a copy
 
+Superseded: [the servers now enforce a gateway's rights](rights-in-the-servers.md), and the tracking of processes that this entry describes is deleted.
+
 **Found by** an independent model tester. The servers returned to a copy of their directories while a gateway ran and was cut off. `security revoke` succeeded, and the gateway then stored a put of that client.
 
 | cause | fix | test |

@@ -1,5 +1,7 @@
 # A gateway counted as stopped once another machine had its address
 
+Superseded: [the servers now enforce a gateway's rights](rights-in-the-servers.md), and the tracking of processes that this entry describes is deleted.
+
 **Found by** an independent model tester. A gateway was cut off, and a second started on another machine with the same `server.address`: a host name that had moved, or a container's private address.
 `security revoke` succeeded, and the first gateway then stored a put of the revoked client.
 

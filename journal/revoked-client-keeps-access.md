@@ -1,5 +1,7 @@
 # A revoked client kept its access through a paused or cut-off process
 
+Superseded: [the servers now enforce a gateway's rights](rights-in-the-servers.md), and the tracking of processes that this entry describes is deleted.
+
 An independent model tester paused a gateway during `security revoke`, which succeeded. The revoked client then emptied a table through it. The manual had the case of a partition as a caveat.
 
 **Cause.** The command stored the change and slept for 1.5 s.
