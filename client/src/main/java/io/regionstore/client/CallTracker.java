@@ -107,7 +107,7 @@ final class CallTracker {
     for (O operation : operations) {
       operation.call = call;
     }
-    ServerCalls serverCalls = callsByServer.computeIfAbsent(server, unused -> new ServerCalls());
+    ServerCalls serverCalls = callsByServer.computeIfAbsent(server, address -> new ServerCalls());
     if (serverCalls.calls.isEmpty()) {
       serverCalls.unresponsiveSinceNanos = nowNanos;
     }
@@ -119,7 +119,7 @@ final class CallTracker {
     SendQueue queue =
         serverCalls.queuesByKind.computeIfAbsent(
             new CallKind(method.id(), method.trafficClass(), operations.get(0).retryCause != null),
-            unused -> new SendQueue(context.loop, lateCall -> shedCall(serverCalls, lateCall)));
+            kind -> new SendQueue(context.loop, lateCall -> shedCall(serverCalls, lateCall)));
     queuedCallCount++;
     queue.submitCall(
         call,

@@ -35,7 +35,7 @@ final class CompletionReporter {
 
   /** Counts writes that were sent to {@code server}, and sends it a report if one is due. */
   void recordWrites(Address server, long tableId, int writeCount) {
-    ServerState state = statesByServer.computeIfAbsent(server, unused -> new ServerState());
+    ServerState state = statesByServer.computeIfAbsent(server, address -> new ServerState());
     state.unreportedWriteCount =
         Math.min(MIN_WRITES_PER_REPORT, state.unreportedWriteCount + writeCount);
     CompletionTracker.Range range = context.operationIds.getCompletedRange();

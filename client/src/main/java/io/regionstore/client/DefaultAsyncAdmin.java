@@ -404,7 +404,7 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
 
   private CompletableFuture<Void> startVoidCall(
       Function<DefaultAsyncAdmin, CompletableFuture<Empty>> steps) {
-    return startCall(admin -> steps.apply(admin).thenAccept(unused -> {}));
+    return startCall(admin -> steps.apply(admin).thenAccept(result -> {}));
   }
 
   private <Q, R, T> CompletableFuture<T> startRead(
@@ -472,7 +472,7 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
                 StoreException.getCode(failure) == ErrorCode.PERMISSION_DENIED
                     // The denial of the change itself names the right that it needs.
                     ? submitCall(Kind.READ, method, () -> requestFactory.apply(UNUSED_TABLE_ID))
-                        .thenCompose(unused -> failedFuture(failure))
+                        .thenCompose(result -> failedFuture(failure))
                     : failedFuture(failure))
         .thenCompose(
             schema -> submitCall(kind, method, () -> requestFactory.apply(schema.getTableId())));

@@ -231,6 +231,6 @@ final class DefaultAsyncTable implements AsyncTable {
                       consumer.accept(page);
                       return true;
                     })
-                .thenApply(unused -> resultSupplier.get()));
+                .thenApply(end -> resultSupplier.get()));
   }
 }

@@ -122,7 +122,7 @@ final class ServerDirectory {
 
   CompletableFuture<LocateResponse> locate(LocateRequest request, CallerIdentity identity) {
     if (!hasReachedCluster) {
-      return fetchClusterInfo().thenCompose(unused -> locate(request, identity));
+      return fetchClusterInfo().thenCompose(info -> locate(request, identity));
     }
     refreshIfOlderThan(MAX_REFRESH_INTERVAL_NANOS);
     RpcMethod<LocateRequest, LocateResponse> method = locateMethod.withCaller(identity);

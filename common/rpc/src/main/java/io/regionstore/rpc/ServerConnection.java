@@ -357,7 +357,7 @@ final class ServerConnection extends Connection {
     return preparation == null
         ? caller.invokeHandler(handler)
         : preparation.thenComposeAsync(
-            unused ->
+            prepared ->
                 caller.isExpired(System.nanoTime())
                     ? CompletableFuture.failedFuture(CurrentCaller.createExpiryError())
                     : caller.invokeHandler(handler),

@@ -106,7 +106,7 @@ class GatewayTest {
   void servesGoogleNodeClient() throws Exception {
     try (var checks =
         ClientProcess.startNode(cluster, "testing/gateway-test/src/test/node/checks.js")) {
-      assertThat(checks.awaitSuccess()).contains("pass 7");
+      assertThat(checks.awaitSuccess()).contains("pass 8");
     }
   }
 

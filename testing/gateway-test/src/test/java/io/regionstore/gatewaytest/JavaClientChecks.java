@@ -188,6 +188,13 @@ class JavaClientChecks {
   }
 
   @Test
+  void doesNotRetryOversizedRequest() {
+    assertStatus(
+        Code.INVALID_ARGUMENT,
+        () -> mutateRow(Mutation.create().setCell("f", "q", "x".repeat(70 << 20))));
+  }
+
+  @Test
   void enforcesMillisecondGranularity() {
     assertStatus(
         Code.INVALID_ARGUMENT, () -> mutateRow(Mutation.create().setCell("f", "a", 1001, "")));
