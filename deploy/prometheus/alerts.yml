@@ -82,6 +82,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No majority of the known hosts confirms cluster time"
+      - alert: RegionstoreClockStepUnconfirmed
+        expr: regionstore_clock_step_unconfirmed == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A downtime or step of cluster time is unconfirmed"
+          description: "If 'regionstore clock status' shows the correct time, run 'regionstore clock confirm --yes'"
       - alert: RegionstoreProcessDown
         expr: up{job="regionstore"} == 0 or regionstore_ready == 0
         for: 2m

@@ -122,6 +122,15 @@ public final class Admin {
     return caller.awaitRead(admin::getClusterStatus);
   }
 
+  public ClockInfo getClockStatus() {
+    return caller.awaitRead(admin::getClockStatus);
+  }
+
+  /** See {@link AsyncAdmin#confirmClock}. */
+  public ClockInfo confirmClock() {
+    return caller.awaitWrite(admin::confirmClock);
+  }
+
   public CheckResult checkCluster() {
     return caller.awaitRead(admin::checkCluster);
   }

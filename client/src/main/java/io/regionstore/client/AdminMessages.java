@@ -2,6 +2,7 @@ package io.regionstore.client;
 
 import io.regionstore.protocol.AlterTableRequest;
 import io.regionstore.protocol.CheckReport;
+import io.regionstore.protocol.ClockStatus;
 import io.regionstore.protocol.ClusterStatus;
 import io.regionstore.protocol.FamilySchema;
 import io.regionstore.protocol.NodeRoles;
@@ -135,7 +136,19 @@ final class AdminMessages {
         report.getSplitsInTransition(),
         report.getUnderReplicatedFiles(),
         report.getGarbageFiles(),
-        List.copyOf(report.getPendingFilesList()));
+        List.copyOf(report.getPendingFilesList()),
+        List.copyOf(report.getWarningsList()));
+  }
+
+  static ClockInfo decodeClockStatus(ClockStatus status) {
+    return new ClockInfo(
+        status.getIsConfirmed(),
+        Instant.EPOCH.plus(status.getClusterTimeMicros(), ChronoUnit.MICROS),
+        Instant.EPOCH.plus(status.getErasureTimeMicros(), ChronoUnit.MICROS),
+        Instant.EPOCH.plus(status.getLatestTimeMicros(), ChronoUnit.MICROS),
+        Duration.of(status.getRemainingDelayMicros(), ChronoUnit.MICROS),
+        status.getHasMajority(),
+        List.copyOf(status.getUnresponsiveProcessNamesList()));
   }
 
   static Instant decodeTime(long timeMicros) {

@@ -134,6 +134,14 @@ public interface AsyncAdmin {
 
   CompletableFuture<ClusterSummary> getClusterStatus();
 
+  CompletableFuture<ClockInfo> getClockStatus();
+
+  /**
+   * States that the clocks of the hosts are correct. If they are ahead, the cells that they have
+   * expired are lost permanently.
+   */
+  CompletableFuture<ClockInfo> confirmClock();
+
   /**
    * Verifies the cluster's invariants. A wait for an absent node is a violation of {@code
    * AVAILABLE}, and is reported even without an active master.

@@ -8,13 +8,15 @@ import java.util.List;
  *
  * @param violations each starts with the name of the violated invariant
  * @param pendingFiles describes up to ten of the under-replicated and ten of the garbage files
+ * @param warnings conditions that need an operator, and violate no invariant
  */
 public record CheckResult(
     List<String> violations,
     int splitsInTransition,
     int underReplicatedFiles,
     int garbageFiles,
-    List<String> pendingFiles) {
+    List<String> pendingFiles,
+    List<String> warnings) {
   public boolean isOk() {
     return violations.isEmpty();
   }

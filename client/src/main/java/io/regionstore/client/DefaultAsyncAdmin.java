@@ -353,6 +353,20 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
   }
 
   @Override
+  public CompletableFuture<ClockInfo> getClockStatus() {
+    return startRead(AdminMethods.GET_CLOCK_STATUS, NO_ARGUMENTS, AdminMessages::decodeClockStatus);
+  }
+
+  @Override
+  public CompletableFuture<ClockInfo> confirmClock() {
+    return startCall(
+        admin ->
+            admin
+                .submitCall(Kind.WRITE, AdminMethods.CONFIRM_CLOCK, () -> NO_ARGUMENTS)
+                .thenApply(AdminMessages::decodeClockStatus));
+  }
+
+  @Override
   public CompletableFuture<CheckResult> checkCluster() {
     return startCall(admin -> admin.submitCall(() -> new CheckCall(context, admin.scope)));
   }

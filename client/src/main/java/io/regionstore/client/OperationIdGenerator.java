@@ -8,21 +8,21 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Issues operation ids: a random client id and strictly increasing nanoseconds of cluster time.
- * Cluster time is the latest time in a server's response plus the monotonic time since then.
+ * Issues operation ids: a random client id and strictly increasing nanoseconds of the cluster's
+ * uptime. The uptime is the latest time in a server's response plus the monotonic time since then.
  */
 final class OperationIdGenerator {
   /** Identifies an operation in all its attempts. */
   record OperationId(long clientId, long timeNanos, CompletionTracker.Period period) {}
 
-  /** The lead over cluster time at which the ids restart from it, under a new client id. */
+  /** The lead over the cluster's uptime at which the ids restart from it, under a new client id. */
   private static final long MAX_LEAD_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final EventLoop loop;
   private final RandomGenerator random;
   private final CompletionTracker completionTracker = new CompletionTracker();
   private long clientId = RowEntryCursor.NO_CLIENT_ID;
-  private long clusterTimeOffsetNanos;
+  private long uptimeOffsetNanos;
   private long lastTimeNanos;
 
   OperationIdGenerator(EventLoop loop, RandomGenerator random) {
@@ -30,12 +30,12 @@ final class OperationIdGenerator {
     this.random = random;
   }
 
-  /** Adopts the cluster time in a response. A server that does not know it sends 0. */
-  void observeClusterTime(long clusterTimeMicros) {
-    if (clusterTimeMicros > 0) {
-      long clusterTimeNanos = TimeUnit.MICROSECONDS.toNanos(clusterTimeMicros);
-      clusterTimeOffsetNanos = clusterTimeNanos - loop.getMonotonicNanos();
-      if (lastTimeNanos - clusterTimeNanos > MAX_LEAD_NANOS) {
+  /** Adopts the cluster's uptime in a response. A server that does not know it sends 0. */
+  void observeUptime(long uptimeMicros) {
+    if (uptimeMicros > 0) {
+      long uptimeNanos = TimeUnit.MICROSECONDS.toNanos(uptimeMicros);
+      uptimeOffsetNanos = uptimeNanos - loop.getMonotonicNanos();
+      if (lastTimeNanos - uptimeNanos > MAX_LEAD_NANOS) {
         clientId = RowEntryCursor.NO_CLIENT_ID;
         lastTimeNanos = 0;
       }
@@ -47,8 +47,8 @@ final class OperationIdGenerator {
     while (clientId == RowEntryCursor.NO_CLIENT_ID) {
       clientId = random.nextLong();
     }
-    long clusterTimeNanos = loop.getMonotonicNanos() + clusterTimeOffsetNanos;
-    lastTimeNanos = Math.max(clusterTimeNanos, Math.max(lastTimeNanos, discardedTimeNanos) + 1);
+    long uptimeNanos = loop.getMonotonicNanos() + uptimeOffsetNanos;
+    lastTimeNanos = Math.max(uptimeNanos, Math.max(lastTimeNanos, discardedTimeNanos) + 1);
     return new OperationId(
         clientId, lastTimeNanos, completionTracker.addId(clientId, lastTimeNanos));
   }

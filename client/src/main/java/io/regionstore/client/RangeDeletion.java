@@ -126,7 +126,7 @@ final class RangeDeletion {
     }
 
     private void handleResponse(Call<?> call, DeleteRangeResponse response) {
-      router.context.operationIds.observeClusterTime(response.getClusterTimeMicros());
+      router.context.operationIds.observeUptime(response.getUptimeMicros());
       if (response.hasRejection()) {
         router.retryPolicy.handleRejection(call, response.getRejection());
       } else if (call.tryRelease(this)) {

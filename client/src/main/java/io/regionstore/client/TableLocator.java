@@ -219,7 +219,7 @@ final class TableLocator {
   /** Returns whether {@code response} changed the schema or the cache. */
   private boolean adoptResponse(LocateResponse response, long sentNanos) {
     context.transport.adoptClusterId(response.getClusterId());
-    context.operationIds.observeClusterTime(response.getClusterTimeMicros());
+    context.operationIds.observeUptime(response.getUptimeMicros());
     TableSchema received = response.getSchema();
     int order = compareWithSchema(received);
     if (order >= 0 && (schema == null || sentNanos - schemaConfirmedNanos > 0)) {

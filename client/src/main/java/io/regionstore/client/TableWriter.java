@@ -133,7 +133,7 @@ final class TableWriter {
   }
 
   private void handleResponse(Call<RowWrite> call, WriteResponse response) {
-    router.context.operationIds.observeClusterTime(response.getClusterTimeMicros());
+    router.context.operationIds.observeUptime(response.getUptimeMicros());
     response
         .getRejectionsList()
         .forEach(rejection -> router.retryPolicy.handleRejection(call, rejection));

@@ -118,7 +118,7 @@ final class UpdateOperation<T> extends Operation {
   }
 
   private void handleResponse(Schema schema, Call<?> call, UpdateResponse response) {
-    router.context.operationIds.observeClusterTime(response.getClusterTimeMicros());
+    router.context.operationIds.observeUptime(response.getUptimeMicros());
     if (response.getRejection().getIsFailedIncrement() && call.tryRelease(this)) {
       router.failAsInvalid(
           this,

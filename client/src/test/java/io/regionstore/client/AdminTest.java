@@ -152,7 +152,8 @@ class AdminTest extends SimulatedClientTest {
         _ -> NodeWaitList.newBuilder().addDescriptions("a wait").build());
     assertThat(await(admin.checkCluster()))
         .isEqualTo(
-            new CheckResult(List.of("AVAILABLE: a wait", "TILING: a gap"), 0, 0, 7, List.of()));
+            new CheckResult(
+                List.of("AVAILABLE: a wait", "TILING: a gap"), 0, 0, 7, List.of(), List.of()));
   }
 
   @Test

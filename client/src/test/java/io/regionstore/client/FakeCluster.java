@@ -53,7 +53,7 @@ final class FakeCluster {
     return simulation.startProcess(name, new Address(name, 1), new Settings(Map.of()));
   }
 
-  long getClusterTimeMicros() {
+  long getUptimeMicros() {
     return START_TIME_MICROS + simulation.getNowNanos() / 1000;
   }
 

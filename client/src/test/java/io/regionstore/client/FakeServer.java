@@ -90,7 +90,7 @@ final class FakeServer {
     var response =
         LocateResponse.newBuilder()
             .setSchema(cluster.schema)
-            .setClusterTimeMicros(cluster.getClusterTimeMicros());
+            .setUptimeMicros(cluster.getUptimeMicros());
     IntStream.iterate(first, index -> index >= 0 && index < regions.size(), index -> index + step)
         .limit(request.getMaxLocationCount())
         .forEach(index -> response.addLocations(cluster.encodeLocation(regions.get(index))));
@@ -125,7 +125,7 @@ final class FakeServer {
 
   private WriteResponse writeRows(WriteRequest request) {
     writeRequests.add(request);
-    var response = WriteResponse.newBuilder().setClusterTimeMicros(cluster.getClusterTimeMicros());
+    var response = WriteResponse.newBuilder().setUptimeMicros(cluster.getUptimeMicros());
     var entry = new RowEntryCursor();
     entry.reset(request.entries(), 0, request.length());
     for (int index = 0; entry.advance(); index++) {

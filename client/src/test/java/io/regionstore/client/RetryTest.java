@@ -142,7 +142,7 @@ class RetryTest extends SimulatedClientTest {
   }
 
   @Test
-  void datesIdsByClusterTimeDespiteWrongLocalClock() {
+  void datesIdsByUptimeDespiteWrongLocalClock() {
     clientProcess.setClockOffset(Duration.ofDays(1000));
     writeRows(100);
     assertThat(
@@ -151,12 +151,12 @@ class RetryTest extends SimulatedClientTest {
         .hasSize(100)
         .isSorted()
         .allMatch(timeNanos -> timeNanos / 1000 >= FakeCluster.START_TIME_MICROS)
-        .allMatch(timeNanos -> timeNanos / 1000 <= cluster.getClusterTimeMicros());
+        .allMatch(timeNanos -> timeNanos / 1000 <= cluster.getUptimeMicros());
   }
 
   @Test
   void takesNewIdIfStaleIdWasNeverAmbiguous() {
-    cluster.discardedTimeNanos = 1000 * (cluster.getClusterTimeMicros() + 3_600_000_000L);
+    cluster.discardedTimeNanos = 1000 * (cluster.getUptimeMicros() + 3_600_000_000L);
     await(putValue("row", "value"));
     assertThat(cluster.listValues("row")).containsExactly("value");
     assertThat(firstServer.writeRequests).hasSize(2);
@@ -165,7 +165,7 @@ class RetryTest extends SimulatedClientTest {
   @Test
   void reportsUnknownOutcomeIfStaleIdWasAmbiguous() {
     CompletableFuture<Void> write = putWithLostReply("row", "value");
-    cluster.discardedTimeNanos = 1000 * cluster.getClusterTimeMicros();
+    cluster.discardedTimeNanos = 1000 * cluster.getUptimeMicros();
     assertThatThrownBy(() -> await(write)).isInstanceOf(OutcomeUnknownException.class);
     assertThat(cluster.listValues("row")).containsExactly("value");
   }

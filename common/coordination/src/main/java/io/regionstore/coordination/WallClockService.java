@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.Empty;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.TrafficClass;
+import io.regionstore.runtime.BootClockReading;
 import io.regionstore.runtime.Setting;
 
 /** The call with which the active master reads the wall clock of a process. */
@@ -25,16 +26,17 @@ public final class WallClockService {
 
   /** Serves {@link #READ_WALL_CLOCK} on the transport of {@code process}. */
   public static void serveWallClock(ProcessContext process) {
-    process
-        .transport()
-        .serve(
-            READ_WALL_CLOCK,
-            _ ->
-                completedFuture(
-                    WallClockReading.newBuilder()
-                        .setProcessName(process.name())
-                        .setHostId(process.settings().get(HOST_ID))
-                        .setWallClockMicros(process.environment().getWallClockMicros())
-                        .build()));
+    process.transport().serve(READ_WALL_CLOCK, _ -> completedFuture(readClocks(process)));
+  }
+
+  private static WallClockReading readClocks(ProcessContext process) {
+    BootClockReading bootClock = process.environment().readBootClock();
+    return WallClockReading.newBuilder()
+        .setProcessName(process.name())
+        .setHostId(process.settings().get(HOST_ID))
+        .setWallClockMicros(process.environment().getWallClockMicros())
+        .setBootId(bootClock.bootId())
+        .setBootClockMicros(bootClock.timeMicros())
+        .build();
   }
 }

@@ -2,31 +2,31 @@ package io.regionstore.protocol;
 
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
-import java.util.List;
-import java.util.stream.LongStream;
 
 /**
- * Cluster time, and the times that protect data from its recent steps.
+ * Cluster time, and the range of times that may be correct while its steps are unconfirmed.
  *
  * @param nowMicros the cluster time, at which reads apply age limits
- * @param stableMicros the cluster time without its recent steps in either direction
- * @param erasureMicros the time at which age limits may erase data. It is at most {@code nowMicros}
+ * @param erasureMicros the earliest time that may be correct, at which age limits may erase data
+ * @param trustedMicros the likeliest time if the clocks have stepped back, or else {@code
+ *     nowMicros}
  * @param latestMicros the latest time that may be correct, which dates whatever can expire
- * @param jumpMicros the part of {@code nowMicros - stableMicros} that no downtime explains, or 0
- * @param formerTimeLagsMicros how far each earlier time that a recent step has left is behind
+ * @param maxProtectedTimestampMicros a later timestamp contains the unconfirmed steps, so they
+ *     cannot have expired its cell
  */
 public record ClusterTimes(
     long nowMicros,
-    long stableMicros,
     long erasureMicros,
+    long trustedMicros,
     long latestMicros,
-    long jumpMicros,
-    List<Long> formerTimeLagsMicros) {
+    long maxProtectedTimestampMicros) {
+  public static final String CONFIRMATION_ADVICE =
+      "check the time with 'regionstore clock status', correct the clocks if it is wrong, and run 'regionstore clock confirm --yes'";
+
   private static final long MAX_DRIFT_MICROS = 1_000_000;
 
   public static ClusterTimes createWithoutSteps(long nowMicros) {
-    return new ClusterTimes(
-        nowMicros, nowMicros, nowMicros, nowMicros, /* jumpMicros= */ 0, List.of());
+    return new ClusterTimes(nowMicros, nowMicros, nowMicros, nowMicros, nowMicros);
   }
 
   /** Returns whether {@code changeMicros} exceeds what drift and network delay explain. */
@@ -34,31 +34,22 @@ public record ClusterTimes(
     return Math.abs(changeMicros) > MAX_DRIFT_MICROS;
   }
 
-  /** Returns the cluster time without the forward steps that have not been reverted. */
-  public long getEarlierTimeMicros() {
-    return Math.min(nowMicros, stableMicros);
+  /** Returns whether cluster time is the only time that may be correct. */
+  public boolean isConfirmed() {
+    return !mayHideCells() && !isStep(latestMicros - nowMicros);
   }
 
-  /** Returns the cluster time without the steps back that have not been reverted. */
-  public long getLaterTimeMicros() {
-    return Math.max(nowMicros, stableMicros);
+  /** Returns whether a cell that has expired by cluster time may be live. */
+  public boolean mayHideCells() {
+    return isStep(nowMicros - erasureMicros);
   }
 
-  /** Returns the times up to cluster time that may be correct, in ascending order. */
-  public LongStream streamCandidateTimesMicros() {
-    return LongStream.concat(
-            LongStream.of(erasureMicros, nowMicros),
-            formerTimeLagsMicros.stream().mapToLong(lagMicros -> nowMicros - lagMicros))
-        .filter(timeMicros -> timeMicros >= Math.min(erasureMicros, nowMicros))
-        .distinct()
-        .sorted();
-  }
-
-  /** Returns the retryable error of a write that would erase cells which may still be live. */
-  public static StoreException createPendingStepError(String cause) {
+  /** Returns the retryable error of a write that would destroy cells which may still be live. */
+  public static StoreException createHiddenCellError(String cause) {
     return new StoreException(
         ErrorCode.UNAVAILABLE,
         cause
-            + " cells that have expired only by a recent step of cluster time, or a downtime: correct the clocks, delete the cells, or wait for up to master.clock-step-delay");
+            + " cells that have expired only by an unconfirmed downtime or step of cluster time: "
+            + CONFIRMATION_ADVICE);
   }
 }

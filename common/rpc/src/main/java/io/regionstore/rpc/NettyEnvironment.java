@@ -1,6 +1,7 @@
 package io.regionstore.rpc;
 
 import io.netty.util.concurrent.EventExecutor;
+import io.regionstore.runtime.BootClockReading;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Failpoint;
@@ -15,7 +16,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +33,9 @@ final class NettyEnvironment implements Environment, EventLoop {
   private final Executor diskExecutor;
   private final long startNanos = System.nanoTime();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
-  private volatile LongSupplier uptimeNanos = System::nanoTime;
+  private final long processBootId = random.nextLong();
+  private volatile Supplier<BootClockReading> bootClock =
+      () -> new BootClockReading(processBootId, System.nanoTime() / 1_000);
 
   NettyEnvironment(
       EventExecutor loop,
@@ -84,12 +87,12 @@ final class NettyEnvironment implements Environment, EventLoop {
   }
 
   @Override
-  public long getUptimeMicros() {
-    return uptimeNanos.getAsLong() / 1_000;
+  public BootClockReading readBootClock() {
+    return bootClock.get();
   }
 
-  void setUptimeClock(LongSupplier uptimeNanos) {
-    this.uptimeNanos = uptimeNanos;
+  void setBootClock(Supplier<BootClockReading> bootClock) {
+    this.bootClock = bootClock;
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.regionstore.runtime.BootClockReading;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
@@ -21,7 +22,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,9 +85,9 @@ public final class NettyRuntime implements AutoCloseable {
     return environment;
   }
 
-  /** Sets the source of {@link Environment#getUptimeMicros} in shard 0. The JDK has none. */
-  public void setUptimeClock(LongSupplier uptimeNanos) {
-    environment.setUptimeClock(uptimeNanos);
+  /** Sets the source of {@link Environment#readBootClock} in shard 0. The JDK has none. */
+  public void setBootClock(Supplier<BootClockReading> bootClock) {
+    environment.setBootClock(bootClock);
   }
 
   public Transport getTransport() {

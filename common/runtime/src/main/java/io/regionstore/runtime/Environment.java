@@ -28,11 +28,8 @@ public interface Environment {
   /** Returns microseconds since the Unix epoch. The clock may be wrong and may step either way. */
   long getWallClockMicros();
 
-  /**
-   * Returns a monotonic time that also advances during a suspend of the machine. Without such a
-   * clock, it advances as {@link EventLoop#getMonotonicNanos} does.
-   */
-  long getUptimeMicros();
+  /** Reads the machine's boot clock. Without one, each process has a boot id of its own. */
+  BootClockReading readBootClock();
 
   /** Returns the generator for ids and jitter. It is confined to the event loop. */
   RandomGenerator getRandom();

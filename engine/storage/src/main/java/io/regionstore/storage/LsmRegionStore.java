@@ -3,8 +3,6 @@ package io.regionstore.storage;
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.CellSelection;
-import io.regionstore.protocol.ClusterTimes;
-import io.regionstore.protocol.FamilyTimeRange;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.ScanRequest;
@@ -27,7 +25,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The engine's {@link RegionStore}. */
@@ -108,8 +105,8 @@ final class LsmRegionStore implements RegionStore {
       RowEntryCursor entry,
       boolean setsCell,
       TableSchema schema,
-      ClusterTimes times,
-      AssignedTimestamps assignedTimestamps,
+      StorageTimes times,
+      long maxProtectedTimestampMicros,
       ReadContext context) {
     // A duplicate changes nothing, and must succeed as its original did.
     if (entry.getMutationsLength() == 0
@@ -118,17 +115,13 @@ final class LsmRegionStore implements RegionStore {
       return null;
     }
     return rowSizeLimit.limitRowSize(
-        entry, setsCell, sources, schema, times, assignedTimestamps, (RequestContext) context);
-  }
-
-  @Override
-  public long computeMaxTimestampMicros() {
-    return LongStream.concat(
-            sources.memtables().stream().mapToLong(ArenaMemtable::getMaxTimestampMicros),
-            listFiles().stream()
-                .flatMap(file -> file.getFamilyTimeRangesList().stream())
-                .mapToLong(FamilyTimeRange::getMaxTimestampMicros))
-        .reduce(0, Math::max);
+        entry,
+        setsCell,
+        sources,
+        schema,
+        times,
+        maxProtectedTimestampMicros,
+        (RequestContext) context);
   }
 
   @Override
@@ -142,20 +135,6 @@ final class LsmRegionStore implements RegionStore {
         sources,
         key,
         rowReader.createFilter(schema, nowMicros, selection, (RequestContext) context),
-        (RequestContext) context);
-  }
-
-  @Override
-  public boolean hasProvisionalExpiry(
-      byte[] key,
-      CellSelection selection,
-      TableSchema schema,
-      long erasureMicros,
-      ReadContext context) {
-    return rowReader.hasProvisionalExpiry(
-        sources,
-        key,
-        rowReader.createFilter(schema, erasureMicros, selection, (RequestContext) context),
         (RequestContext) context);
   }
 

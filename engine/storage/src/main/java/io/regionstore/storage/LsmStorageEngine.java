@@ -4,7 +4,6 @@ import static io.regionstore.protocol.FileReferences.sumSizes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
-import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.JobOutput;
@@ -194,12 +193,12 @@ public final class LsmStorageEngine implements StorageEngine {
 
   @Override
   public CompletableFuture<List<JobOutput>> flush(
-      List<FlushInput> inputs, ClusterTimes times, Throttle throttle) {
+      List<FlushInput> inputs, StorageTimes times, Throttle throttle) {
     return runFlushJob(inputs, times, throttle, /* isSpill= */ false);
   }
 
   @Override
-  public CompletableFuture<List<JobOutput>> spill(List<FlushInput> inputs, ClusterTimes times) {
+  public CompletableFuture<List<JobOutput>> spill(List<FlushInput> inputs, StorageTimes times) {
     return runFlushJob(
         inputs,
         times,
@@ -208,7 +207,7 @@ public final class LsmStorageEngine implements StorageEngine {
   }
 
   private CompletableFuture<List<JobOutput>> runFlushJob(
-      List<FlushInput> inputs, ClusterTimes times, Throttle throttle, boolean isSpill) {
+      List<FlushInput> inputs, StorageTimes times, Throttle throttle, boolean isSpill) {
     var rowBytesByTableId = new HashMap<Long, Long>();
     double expectedFileBytes = 0;
     long regionBytes = 0;
@@ -233,8 +232,8 @@ public final class LsmStorageEngine implements StorageEngine {
                 (long) expectedFileBytes,
                 isSpill ? Long.MAX_VALUE : fileSizePolicy.selectMaxFileBytes(regionBytes)),
             inputs,
-            times.nowMicros(),
-            getMinOperationTimeNanos(times.getEarlierTimeMicros()));
+            times.readMicros(),
+            getMinOperationTimeNanos(times));
     compactionPacer.recordFlushStart();
     return Futures.invoke(job::runJob)
         .whenComplete(
@@ -289,13 +288,9 @@ public final class LsmStorageEngine implements StorageEngine {
       List<FileReference> files,
       Predicate<FileReference> isMostlyLive,
       TableSchema schema,
-      ClusterTimes times,
+      StorageTimes times,
       GrowthRestriction restriction) {
-    return new CompactionPolicy(
-            new Retention(schema, times.nowMicros()),
-            times.erasureMicros(),
-            getMinOperationTimeNanos(times.getEarlierTimeMicros()),
-            selectMaxFileBytes(files))
+    return createPolicy(files, schema, times)
         .planCompaction(files, isMostlyLive, isBusy(), restriction);
   }
 
@@ -304,14 +299,14 @@ public final class LsmStorageEngine implements StorageEngine {
       List<FileReference> files,
       List<FileReference> overdueFiles,
       TableSchema schema,
-      long nowMicros) {
-    return createPolicy(files, schema, nowMicros).planOverdueRewrite(files, overdueFiles);
+      StorageTimes times) {
+    return createPolicy(files, schema, times).planOverdueRewrite(files, overdueFiles);
   }
 
   @Override
   public Optional<CompactionPlan> planRequestedRewrite(
-      List<FileReference> files, Set<Long> pendingFileIds, TableSchema schema, long nowMicros) {
-    CompactionPolicy policy = createPolicy(files, schema, nowMicros);
+      List<FileReference> files, Set<Long> pendingFileIds, TableSchema schema, StorageTimes times) {
+    CompactionPolicy policy = createPolicy(files, schema, times);
     return new ReclaimPolicy(policy.retention(), policy.minOperationTimeNanos())
         .planRequestedRewrite(files, pendingFileIds);
   }
@@ -322,14 +317,14 @@ public final class LsmStorageEngine implements StorageEngine {
       CompactionPlan plan,
       Supplier<Stream<FileReference>> hostedFiles,
       TableSchema schema,
-      ClusterTimes times,
+      StorageTimes times,
       long maxResultTimeNanos) {
     // A retention version is resolved only by a merge that sees all of it.
     boolean keepsDeletes =
         !plan.includesOldestFile()
             || ((LsmRegionStore) store).getMinRetentionVersionAbove(plan.inputs())
                 < RetentionVersions.getCurrent(schema);
-    long minOperationTimeNanos = getMinOperationTimeNanos(times.getEarlierTimeMicros());
+    long minOperationTimeNanos = getMinOperationTimeNanos(times);
     Retention retention =
         new ReclaimPolicy(new Retention(schema, times.erasureMicros()), minOperationTimeNanos)
             .selectRetention(plan.olderFiles());
@@ -375,9 +370,8 @@ public final class LsmStorageEngine implements StorageEngine {
                   CellFilter.forRewrite(schema, retention.nowMicros()),
                   keepsDeletes,
                   minOperationTimeNanos,
-                  selectMinResultTimeNanos(plan.inputs(), times),
                   selectMaxResultTimeNanos(plan.inputs(), maxResultTimeNanos),
-                  FileHistory.ofMerge(files, times.nowMicros()));
+                  FileHistory.ofMerge(files, times.readMicros()));
           var job =
               new MergeJob(
                   selectResources((LsmRegionStore) store, plan, schema),
@@ -461,10 +455,11 @@ public final class LsmStorageEngine implements StorageEngine {
   }
 
   private CompactionPolicy createPolicy(
-      List<FileReference> files, TableSchema schema, long nowMicros) {
+      List<FileReference> files, TableSchema schema, StorageTimes times) {
     return new CompactionPolicy(
-        new Retention(schema, nowMicros),
-        getMinOperationTimeNanos(nowMicros),
+        new Retention(schema, times.readMicros()),
+        times.erasureMicros(),
+        getMinOperationTimeNanos(times),
         selectMaxFileBytes(files));
   }
 
@@ -472,26 +467,14 @@ public final class LsmStorageEngine implements StorageEngine {
     return fileSizePolicy.selectMaxFileBytes(sumSizes(regionFiles));
   }
 
-  /**
-   * A region rejects the ids up to the newest one that it has discarded, so a pending forward step
-   * discards none. It only empties the results that hold cells which must be erased.
-   */
-  private long selectMinResultTimeNanos(List<FileReference> files, ClusterTimes times) {
-    long maxTimeNanos = getMinOperationTimeNanos(times.nowMicros());
-    return files.stream()
-        .filter(FileReference::hasErasableOperationTimeNanos)
-        .mapToLong(file -> Math.min(file.getErasableOperationTimeNanos() + 1, maxTimeNanos))
-        .reduce(getMinOperationTimeNanos(times.getEarlierTimeMicros()), Math::max);
-  }
-
-  /** A time far in the future came from a wrong clock, and must not delay an erasure. */
+  /** An operation time far in the future must not delay an erasure. */
   private static long selectMaxResultTimeNanos(List<FileReference> files, long maxResultTimeNanos) {
     return files.stream().anyMatch(FileReference::hasErasableOperationTimeNanos)
         ? maxResultTimeNanos
         : Long.MAX_VALUE;
   }
 
-  private long getMinOperationTimeNanos(long nowMicros) {
-    return TimeUnit.MICROSECONDS.toNanos(nowMicros) - deduplicationRetention.toNanos();
+  private long getMinOperationTimeNanos(StorageTimes times) {
+    return TimeUnit.MICROSECONDS.toNanos(times.uptimeMicros()) - deduplicationRetention.toNanos();
   }
 }

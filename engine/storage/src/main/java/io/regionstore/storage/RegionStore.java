@@ -2,7 +2,6 @@ package io.regionstore.storage;
 
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.CellSelection;
-import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
@@ -43,18 +42,17 @@ public interface RegionStore {
    *
    * @param setsCell false if the request only deletes, even if {@code entry} rewrites the remaining
    *     cells
+   * @param maxProtectedTimestampMicros cells up to this timestamp count until the erasure time
+   *     expires them, and later ones until the read time does
    * @return the mutations to apply instead, or null to apply the entry as it is
    */
   @Nullable ByteWriter limitRowSize(
       RowEntryCursor entry,
       boolean setsCell,
       TableSchema schema,
-      ClusterTimes times,
-      AssignedTimestamps assignedTimestamps,
+      StorageTimes times,
+      long maxProtectedTimestampMicros,
       ReadContext context);
-
-  /** Returns an upper bound on the timestamps of the stored cells. It does no I/O. */
-  long computeMaxTimestampMicros();
 
   /**
    * Returns the selected packed cells of a row. The result is empty if there are none. The
@@ -62,17 +60,6 @@ public interface RegionStore {
    */
   byte[] readRow(
       byte[] key, CellSelection selection, TableSchema schema, long nowMicros, ReadContext context);
-
-  /**
-   * Returns whether a selected column has a cell that a retired rule expires only at its
-   * provisional time. A write must not rewrite such a column.
-   */
-  boolean hasProvisionalExpiry(
-      byte[] key,
-      CellSelection selection,
-      TableSchema schema,
-      long erasureMicros,
-      ReadContext context);
 
   /**
    * Returns the first page of the part of the request's range that lies in this store's range. The

@@ -1,7 +1,6 @@
 package io.regionstore.storage;
 
 import com.google.protobuf.ByteString;
-import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.JobOutput;
@@ -65,14 +64,14 @@ public interface StorageEngine {
    * table are disjoint and in key order.
    */
   CompletableFuture<List<JobOutput>> flush(
-      List<FlushInput> inputs, ClusterTimes times, Throttle throttle);
+      List<FlushInput> inputs, StorageTimes times, Throttle throttle);
 
   /**
    * As {@link #flush}, for a replay. It runs at full speed, may use the disk space that is kept for
    * recovery, and ignores {@code storage.max-file-size}, because one commit holds the references of
    * all spills.
    */
-  CompletableFuture<List<JobOutput>> spill(List<FlushInput> inputs, ClusterTimes times);
+  CompletableFuture<List<JobOutput>> spill(List<FlushInput> inputs, StorageTimes times);
 
   /**
    * Returns the most useful compaction of {@code files}, if any is due. It does no I/O.
@@ -85,7 +84,7 @@ public interface StorageEngine {
       List<FileReference> files,
       Predicate<FileReference> isMostlyLive,
       TableSchema schema,
-      ClusterTimes times,
+      StorageTimes times,
       GrowthRestriction restriction);
 
   /** Returns a rewrite of the first of {@code overdueFiles}, and of others that are adjacent. */
@@ -93,11 +92,11 @@ public interface StorageEngine {
       List<FileReference> files,
       List<FileReference> overdueFiles,
       TableSchema schema,
-      long nowMicros);
+      StorageTimes times);
 
   /** Returns the next step of a rewrite of those {@code files} that have {@code pendingFileIds}. */
   Optional<CompactionPlan> planRequestedRewrite(
-      List<FileReference> files, Set<Long> pendingFileIds, TableSchema schema, long nowMicros);
+      List<FileReference> files, Set<Long> pendingFileIds, TableSchema schema, StorageTimes times);
 
   /** Returns whether recent flushes wrote so much that deferrable compactions should wait. */
   boolean isBusy();
@@ -125,7 +124,7 @@ public interface StorageEngine {
       CompactionPlan plan,
       Supplier<Stream<FileReference>> hostedFiles,
       TableSchema schema,
-      ClusterTimes times,
+      StorageTimes times,
       long maxResultTimeNanos);
 
   /**

@@ -1,6 +1,5 @@
 package io.regionstore.storage;
 
-import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.JobOutput;
 import io.regionstore.protocol.RetentionRule;
 import io.regionstore.protocol.TableSchema;
@@ -94,7 +93,7 @@ public final class EngineFixture {
     }
   }
 
-  ClusterTimes getTimes() {
-    return ClusterTimes.createWithoutSteps(nowMicros);
+  StorageTimes getTimes() {
+    return new StorageTimes(nowMicros, nowMicros, nowMicros);
   }
 }

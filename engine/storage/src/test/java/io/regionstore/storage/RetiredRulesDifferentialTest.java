@@ -15,7 +15,6 @@ import io.regionstore.storage.TestData.Mutation;
 import io.regionstore.storage.row.Canonicalizer;
 import io.regionstore.storage.row.CellFilter;
 import io.regionstore.storage.row.DeltaMerger;
-import io.regionstore.storage.row.ProvisionalRetirements;
 import io.regionstore.storage.row.Slice;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -94,23 +93,15 @@ class RetiredRulesDifferentialTest {
   }
 
   @Test
-  void compactionMatchesReferenceForAnyCorrectionOfProvisionalTimes() {
+  void compactionMatchesReference() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       random.setSeed(seed);
       TableSchema.Builder schema = withoutPresentRules(createSchema()).toBuilder();
-      for (RetiredRules.Builder rules : schema.getRetiredRulesBuilderList()) {
-        rules.setMinRetiredAtMicros(rules.getRetiredAtMicros() - random.nextInt(30));
-      }
 
       List<Write> writes = createWrites(schema.getRetiredRulesCount(), 0);
       var compactedRow = new ByteWriter(0);
-      ProvisionalRetirements.findForRewrite(CellFilter.forRewrite(schema.build(), NOW_MICROS))
-          .orElseThrow()
-          .writeOldestDelta(loadRow(toStoredRows(writes)), compactedRow);
-      for (RetiredRules.Builder rules : schema.getRetiredRulesBuilderList()) {
-        rules.setRetiredAtMicros(
-            random.nextLong(rules.getMinRetiredAtMicros(), rules.getRetiredAtMicros() + 1));
-      }
+      loadRow(toStoredRows(writes))
+          .writeOldestDelta(compactedRow, CellFilter.forRewrite(schema.build(), NOW_MICROS));
 
       CellSelection selection = CellSelection.getDefaultInstance();
       assertThat(readCells(List.of(Slice.wrap(compactedRow)), schema.build(), selection))

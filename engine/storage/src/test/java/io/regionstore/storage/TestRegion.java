@@ -59,7 +59,7 @@ public final class TestRegion {
                 setsCell(entry),
                 fixture.schema,
                 fixture.getTimes(),
-                AssignedTimestamps.NONE,
+                /* maxProtectedTimestampMicros= */ Long.MAX_VALUE,
                 context)
             : null;
     return wholeRow == null

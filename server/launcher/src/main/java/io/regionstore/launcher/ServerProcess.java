@@ -71,16 +71,15 @@ public final class ServerProcess {
     if (configuration.role().hostsRegions()) {
       Codec.loadLibraries();
     }
-    if (configuration.role() == Role.MASTER) {
-      // The first call links the function, which would otherwise delay a failover.
-      var _ = SystemCalls.getUptimeNanos();
-    }
+
     NettyRuntime runtime =
         NettyRuntime.create(
             configuration.name(),
             settings.get(ServerSettings.BACKGROUND_THREADS),
             settings.get(ServerSettings.DISK_THREADS));
-    runtime.setUptimeClock(SystemCalls::getUptimeNanos);
+    if (configuration.role() == Role.MASTER || configuration.role() == Role.FILE_SERVER) {
+      KernelBootClock.open().ifPresent(runtime::setBootClock);
+    }
     IntStream.range(1, selectShardCount(configuration)).forEach(_ -> runtime.addShard());
     NodeIdentity identity = createIdentity(configuration);
     // Binding comes first, so that a second process with this configuration touches no data.

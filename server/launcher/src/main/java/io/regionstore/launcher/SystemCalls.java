@@ -45,7 +45,7 @@ final class SystemCalls {
    * Returns {@code CLOCK_BOOTTIME}, which includes suspends, or {@link System#nanoTime} if the
    * kernel rejects that clock. A container can emulate {@code /proc/uptime} by the wall clock.
    */
-  static long getUptimeNanos() {
+  static long getBootTimeNanos() {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment timespec = arena.allocate(JAVA_LONG, 2);
       if (callFunction("clock_gettime", List.of(JAVA_INT, ADDRESS), CLOCK_BOOTTIME, timespec)

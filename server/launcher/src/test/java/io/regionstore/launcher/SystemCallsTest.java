@@ -6,19 +6,19 @@ import org.junit.jupiter.api.Test;
 
 class SystemCallsTest {
   @Test
-  void uptimeAdvancesWithMonotonicClock() throws InterruptedException {
+  void bootClockAdvancesWithMonotonicClock() throws InterruptedException {
     long outerStartNanos = System.nanoTime();
-    long startUptimeNanos = SystemCalls.getUptimeNanos();
+    long startBootTimeNanos = SystemCalls.getBootTimeNanos();
     long innerStartNanos = System.nanoTime();
     Thread.sleep(1_000);
     long innerEndNanos = System.nanoTime();
-    long endUptimeNanos = SystemCalls.getUptimeNanos();
+    long endBootTimeNanos = SystemCalls.getBootTimeNanos();
     long outerEndNanos = System.nanoTime();
 
-    assertThat(endUptimeNanos - startUptimeNanos)
+    assertThat(endBootTimeNanos - startBootTimeNanos)
         .isBetween(innerEndNanos - innerStartNanos, outerEndNanos - outerStartNanos);
     // The upper bound excludes a clock that counts from the Unix epoch.
-    assertThat(startUptimeNanos)
+    assertThat(startBootTimeNanos)
         .isBetween(outerStartNanos, System.currentTimeMillis() * 1_000_000 / 2);
   }
 }

@@ -90,7 +90,7 @@ final class ActiveMaster {
     statusReporter = new StatusReporter(term, store, metadataRegion, monitor);
     snapshotCollector =
         new SnapshotCollector(
-            term, store.getState(), monitor, splitResolver, fileService, repairer);
+            term, store.getState(), monitor, clock, splitResolver, fileService, repairer);
     checker =
         new ConsistencyChecker(
             term, stores, recovery, splitResolver, merges, fileService, logService, repairer);
@@ -244,13 +244,13 @@ final class ActiveMaster {
           .addLocations(
               MapPublisher.createLocation(
                   metadataRegion.getRecord(), term.getContext().address().toString()))
-          .setClusterTimeMicros(clock.isAvailable() ? clock.getTimeMicros() : 0)
+          .setUptimeMicros(clock.isAvailable() ? clock.getUptimeMicros() : 0)
           .build();
     }
     LocateResponse response =
         publisher
             .getMap()
-            .locate(request, clock.getTimeMicros())
+            .locate(request, clock.getUptimeMicros())
             .orElseThrow(() -> MetadataState.createMissingTableError(request.getTableName()));
     monitor.getLocatedRegionIds().addLocatedRegion(response);
     return response;

@@ -92,7 +92,7 @@ final class BackupAdmin {
   }
 
   CompletableFuture<SnapshotHandle> beginRestore(BeginRestoreRequest request) {
-    RestoreRules.checkSchema(request.getSchema());
+    RestoreRules.checkSchema(clock.importSchema(request.getSchema()));
     String name = "restore-%016x".formatted(request.getRequestId());
     return store
         .transact(
@@ -188,7 +188,11 @@ final class BackupAdmin {
         request.getRegionsList());
     quota.checkCapacity(SnapshotSummary.Cause.RESTORE, request.getRegionsList());
     for (RegionRecord region : request.getRegionsList()) {
-      SnapshotWriter.appendRegion(summary, RecordTransitions.copyForSnapshot(region), edit);
+      SnapshotWriter.appendRegion(
+          summary,
+          RestoreRules.expireOperationIds(
+              RecordTransitions.copyForSnapshot(region), clock.getUptimeMicros()),
+          edit);
     }
     snapshot.setIsLoading(!request.getRegionsList().getLast().getEndKey().isEmpty());
     edit.putRow(MetadataRows.of(snapshot.build()));

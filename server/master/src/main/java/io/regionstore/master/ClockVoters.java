@@ -34,7 +34,7 @@ final class ClockVoters {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   /** Older readings do not count, so that clock errors at different times form no majority. */
-  private static final Duration MAX_SAMPLE_AGE = Duration.ofMillis(1500);
+  static final Duration MAX_SAMPLE_AGE = Duration.ofMillis(1500);
 
   private record Sample(ClockBounds bounds, long sendNanos) {}
 
@@ -42,6 +42,7 @@ final class ClockVoters {
   private final MetadataStore store;
   private final MetadataState state;
   private final FileServiceClient fileService;
+  private final BootClocks bootClocks = new BootClocks();
   private final Map<String, Sample> samplesByName = new HashMap<>();
   private final Map<String, Long> pollNanosByName = new HashMap<>();
 
@@ -100,6 +101,10 @@ final class ClockVoters {
     }
     return ClockBounds.computeMedian(
         clocksByHost.values().stream().map(ClockBounds::computeMedian).toList());
+  }
+
+  BootClocks getBootClocks() {
+    return bootClocks;
   }
 
   List<NodeIdentity> listIdentities() {
@@ -205,6 +210,10 @@ final class ClockVoters {
     var bounds =
         ClockBounds.fromReading(reading.getWallClockMicros(), sendNanos, term.getNowNanos());
     samplesByName.put(voter.getName(), new Sample(bounds, sendNanos));
+    // A region server's heartbeats carry no boot clock.
+    if (voter.getRole() != NodeRole.REGION_SERVER) {
+      bootClocks.recordReading(reading, sendNanos, term.getNowNanos());
+    }
     if (!voter.getHostId().equals(reading.getHostId())) {
       storeVoters(List.of(voter.toBuilder().setHostId(reading.getHostId()).build()));
     }

@@ -1,19 +1,20 @@
 package io.regionstore.master;
 
+import io.regionstore.protocol.ClockStatus;
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.HeartbeatRequest;
-import io.regionstore.protocol.RetiredRules;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.slf4j.event.Level;
 
 /**
  * Cluster time in one master term: the monotonic clock plus an offset.
@@ -21,29 +22,36 @@ import org.slf4j.event.Level;
  * <p>A time that is ahead hides live cells. So the offset starts from the stored time, which can
  * only be behind, and changes only as far as needed to stay within the bounds on the median clock
  * of all {@link ClockVoters}. It rises only if a majority of the known hosts is ahead, and falls
- * only if at least half of them are behind. A majority can be wrong too, so nothing is erased by
- * one of the {@link PendingClockSteps}.
+ * only if at least half of them are behind. A majority can be wrong too, so each step is
+ * unconfirmed at first: see {@link PreviousClockOffsets}. A downtime that {@link BootClocks} prove
+ * is no step.
+ *
+ * <p>The <b>uptime</b> dates operation ids. It starts at the first cluster time, and then advances
+ * only with the masters' monotonic clocks and with proved downtimes.
  */
 final class ClusterClock {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterClock.class);
 
-  /** How long a new term waits for confirmation before it serves with a time that may be behind. */
-  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(3);
+  /** How long a new term waits for a majority before it serves with a time that may be behind. */
+  private static final Duration MAJORITY_TIMEOUT = Duration.ofSeconds(3);
 
   private static final Duration WARNING_INTERVAL = Duration.ofSeconds(30);
-  private static final long MAX_CONFIRMED_LAG_MICROS = 1_000_000;
+  private static final long MAX_SYNCHRONIZED_LAG_MICROS = 1_000_000;
   private static final long STORE_INTERVAL_MICROS = 5_000_000;
+
+  /** Clocks may drift by 500 parts per million, the limit of NTP, without adding up to a step. */
+  private static final long MIN_ELAPSED_TO_DRIFT_RATIO = 2_000;
 
   /** The states of a term, which only advance in this order. */
   private enum State {
-    /** No time is stored, and the hosts have confirmed none. */
+    /** No time is stored, and the hosts have agreed on none. */
     UNKNOWN,
     /** The time may be behind, and is not used yet. */
-    AWAITING_CONFIRMATION,
+    AWAITING_MAJORITY,
     /** The time is used, although it may be behind by the time during which no master ran. */
     LOWER_BOUND,
-    /** The time has been within {@link #MAX_CONFIRMED_LAG_MICROS} of the median in this term. */
-    CONFIRMED
+    /** The time has been within {@link #MAX_SYNCHRONIZED_LAG_MICROS} of the median in this term. */
+    SYNCHRONIZED
   }
 
   private final MasterTerm term;
@@ -51,10 +59,15 @@ final class ClusterClock {
   private final ClockVoters voters;
   private final BooleanSupplier hasOnlyMetadataReserve;
   private final CompletableFuture<Void> availability = new CompletableFuture<>();
-  private final PendingClockSteps pendingSteps;
+  private final ClockState initialState;
   private final SuspendDetector suspendDetector;
   private State state = State.UNKNOWN;
+  private PreviousClockOffsets previousOffsets;
+  private long startMonotonicMicros;
+  private long initialOffsetMicros;
   private long offsetMicros;
+  private long uptimeOffsetMicros;
+  private long provedDowntimeMicros;
   private long maxLagMicros = Long.MAX_VALUE;
 
   /** The lowest {@link #maxLagMicros} of this term: how far an earlier term's time can be ahead. */
@@ -65,13 +78,13 @@ final class ClusterClock {
 
   private long lastVoteMicros;
   private long lastSequence;
-  private boolean hadTablesAtStart;
+  private boolean hasTablesWithoutTime;
   private boolean hasStoredTime;
 
   /** Whether the next edit of any component must store the time. */
   private boolean isStoreDeferred;
 
-  private boolean hasConfirmationTimedOut;
+  private boolean hasMajorityTimedOut;
 
   ClusterClock(
       MasterTerm term,
@@ -82,7 +95,13 @@ final class ClusterClock {
     this.store = store;
     this.voters = voters;
     this.hasOnlyMetadataReserve = hasOnlyMetadataReserve;
-    pendingSteps = new PendingClockSteps(store.getState().getClockSteps());
+    MetadataState metadata = store.getState();
+    initialState =
+        metadata.getClockState().hasOffsets()
+            ? metadata.getClockState()
+            : ClockMigration.convertSteps(
+                metadata.getClockSteps(), metadata.getClusterTimeMicros());
+    previousOffsets = new PreviousClockOffsets(initialState.getOffsets(), getStepDelayMicros());
     suspendDetector = new SuspendDetector(term);
   }
 
@@ -90,11 +109,11 @@ final class ClusterClock {
     store.setEditExtender(
         edit -> {
           if (isStoreDeferred) {
-            putTimeRows(edit, getMonotonicMicros() + offsetMicros);
+            putTimeRows(edit);
           }
         });
-    hadTablesAtStart = !store.getState().getTables().isEmpty();
     long storedTimeMicros = store.getState().getClusterTimeMicros();
+    hasTablesWithoutTime = storedTimeMicros == 0 && !store.getState().getTables().isEmpty();
     if (storedTimeMicros != 0) {
       initializeOffset(storedTimeMicros - getMonotonicMicros());
     }
@@ -111,13 +130,13 @@ final class ClusterClock {
     return term.bind(availability);
   }
 
-  boolean isConfirmed() {
-    return state == State.CONFIRMED;
+  boolean isSynchronized() {
+    return state == State.SYNCHRONIZED;
   }
 
   /** Returns whether the time is confirmed, and a majority of the known hosts still responds. */
   boolean hasMajority() {
-    return isConfirmed() && voters.computeMedianBounds().hasMinimum();
+    return isSynchronized() && voters.computeMedianBounds().hasMinimum();
   }
 
   /** Returns the processes for whose clocks all tables wait. */
@@ -132,25 +151,27 @@ final class ClusterClock {
         : List.of();
   }
 
-  /** Returns how far the median clock can be ahead, or 0 if {@link #isConfirmed}. */
+  /** Returns how far the median clock can be ahead, or 0 if {@link #isSynchronized}. */
   long getMaxLagMicros() {
-    return isConfirmed() ? 0 : maxLagMicros;
+    return isSynchronized() ? 0 : maxLagMicros;
   }
 
   /** Returns the cluster time, or throws {@code UNAVAILABLE} unless {@link #isAvailable}. */
   long getTimeMicros() {
-    if (!isAvailable()) {
-      throw new StoreException(ErrorCode.UNAVAILABLE, describeMissingMajority());
-    }
+    checkMajority(isAvailable());
     return getMonotonicMicros() + offsetMicros;
   }
 
-  /** Returns the times, or throws {@code UNAVAILABLE} unless {@link #isConfirmed}. */
-  ClusterTimes getConfirmedTimes() {
-    if (!isConfirmed()) {
-      throw new StoreException(ErrorCode.UNAVAILABLE, describeMissingMajority());
-    }
-    return pendingSteps.computeTimes(getTimeMicros());
+  /** Returns the uptime, or throws {@code UNAVAILABLE} unless {@link #isAvailable}. */
+  long getUptimeMicros() {
+    checkMajority(isAvailable());
+    return getMonotonicMicros() + uptimeOffsetMicros + provedDowntimeMicros;
+  }
+
+  /** Returns the times, or throws {@code UNAVAILABLE} unless {@link #isSynchronized}. */
+  ClusterTimes getSynchronizedTimes() {
+    checkMajority(isSynchronized());
+    return computeTimes();
   }
 
   /** Returns the cluster time, or the stored one unless {@link #isAvailable}. It may be behind. */
@@ -158,17 +179,56 @@ final class ClusterClock {
     return isAvailable() ? getTimeMicros() : store.getState().getClusterTimeMicros();
   }
 
-  /**
-   * See {@link RetirementTimes#importSchema}. If {@code schema} has a provisional time, it throws
-   * {@code UNAVAILABLE} unless {@link #isConfirmed}: that time could seem to be in the future.
-   */
+  /** Returns the schema of a backup with final times. See {@link ClockMigration}. */
   TableSchema importSchema(TableSchema schema) {
-    if (!isConfirmed()
-        && schema.getRetiredRulesList().stream().anyMatch(RetiredRules::hasMinRetiredAtMicros)) {
-      throw new StoreException(ErrorCode.UNAVAILABLE, describeMissingMajority());
-    }
-    return createRetirementTimes(estimateTimeMicros(), /* stepMicros= */ 0, /* suspendMicros= */ 0)
-        .importSchema(schema, RetirementTimes.listSchemas(store.getState()));
+    long maxTimeMicros =
+        ClockMigration.hasProvisionalTime(schema)
+            ? getSynchronizedTimes().nowMicros()
+            : Long.MAX_VALUE;
+    return ClockMigration.finalizeRuleChanges(schema, /* jumpMicros= */ 0, maxTimeMicros);
+  }
+
+  /** Throws {@code UNAVAILABLE} unless {@link #isAvailable}. */
+  ClockStatus getStatus() {
+    ClusterTimes times = computeTimes();
+    return ClockStatus.newBuilder()
+        .setIsConfirmed(isSynchronized() && times.isConfirmed())
+        .setClusterTimeMicros(times.nowMicros())
+        .setErasureTimeMicros(times.erasureMicros())
+        .setLatestTimeMicros(times.latestMicros())
+        .setRemainingDelayMicros(
+            times.isConfirmed() ? 0 : previousOffsets.computeRemainingDelayMicros())
+        .setHasMajority(hasMajority())
+        .addAllUnresponsiveProcessNames(voters.listUnresponsiveNames())
+        .build();
+  }
+
+  /** Returns what {@code check} and the console report about unconfirmed steps. */
+  List<String> listWarnings() {
+    return isAvailable() && !computeTimes().isConfirmed()
+        ? List.of(
+            "a downtime or step of cluster time is unconfirmed: "
+                + ClusterTimes.CONFIRMATION_ADVICE)
+        : List.of();
+  }
+
+  /**
+   * Confirms every step. It first lets the readings from before the call expire, because the caller
+   * may just have corrected the clocks.
+   */
+  CompletableFuture<ClockStatus> confirmTime() {
+    return term.bind(Futures.sleep(term.getLoop(), ClockVoters.MAX_SAMPLE_AGE))
+        .thenCompose(
+            _ -> {
+              updateOffset();
+              checkMajority(
+                  hasMajority()
+                      && maxLagMicros <= MAX_SYNCHRONIZED_LAG_MICROS
+                      && isKeptByMajority(voters.computeMedianBounds()));
+              previousOffsets.confirmSteps();
+              return store.update(this::putTimeRows);
+            })
+        .thenApply(_ -> getStatus());
   }
 
   /**
@@ -177,33 +237,41 @@ final class ClusterClock {
    * @param maxMonotonicLeadMicros bounds this process's monotonic clock minus the receiver's
    */
   void attachTimes(HeartbeatRequest.Builder heartbeat, long maxMonotonicLeadMicros) {
-    ClusterTimes times = pendingSteps.computeTimes(getTimeMicros());
+    ClusterTimes times = computeTimes();
     heartbeat
         .setClockSequence(++lastSequence)
         .setClusterTimeMicros(times.nowMicros())
-        .setStableTimeMicros(times.stableMicros())
-        .setMaxStableTimeLagMicros(
-            Math.min(pendingSteps.computeStableTimeLagMicros(), getStepDelayMicros()))
+        .setUptimeMicros(getUptimeMicros())
         .setErasureTimeMicros(times.erasureMicros())
+        .setTrustedTimeMicros(times.trustedMicros())
         .setLatestTimeMicros(times.latestMicros())
-        .setJumpMicros(times.jumpMicros())
-        .addAllFormerTimeLagsMicros(times.formerTimeLagsMicros());
-    if (isConfirmed()) {
+        .setMaxLatestTimeLagMicros(previousOffsets.computeMaxLatestLagMicros(times.nowMicros()))
+        .setMaxProtectedTimestampMicros(times.maxProtectedTimestampMicros());
+    if (isSynchronized()) {
       heartbeat.setMaxClockOffsetMicros(offsetMicros + uncertaintyMicros + maxMonotonicLeadMicros);
-      heartbeat.setStepHistory(pendingSteps.computeHistory(times.nowMicros()));
+    }
+  }
+
+  private ClusterTimes computeTimes() {
+    return previousOffsets.computeTimes(getTimeMicros());
+  }
+
+  private void checkMajority(boolean hasMajority) {
+    if (!hasMajority) {
+      throw new StoreException(ErrorCode.UNAVAILABLE, describeMissingMajority());
     }
   }
 
   private boolean isBlockingTables() {
-    return state == State.UNKNOWN && hasConfirmationTimedOut;
+    return state == State.UNKNOWN && hasMajorityTimedOut;
   }
 
   private void startVoting() {
     term.runPeriodically(term.getSetting(MasterSettings.HEARTBEAT_INTERVAL), this::runVote);
     term.schedule(
-        CONFIRMATION_TIMEOUT,
+        MAJORITY_TIMEOUT,
         () -> {
-          hasConfirmationTimedOut = true;
+          hasMajorityTimedOut = true;
           term.runPeriodically(WARNING_INTERVAL, this::logMissingMajority);
         });
   }
@@ -215,14 +283,20 @@ final class ClusterClock {
 
   private void initializeOffset(long minOffsetMicros) {
     offsetMicros = minOffsetMicros;
+    initialOffsetMicros = minOffsetMicros;
     recordedOffsetMicros = minOffsetMicros;
-    lastVoteMicros = getMonotonicMicros();
-    state = State.AWAITING_CONFIRMATION;
+    startMonotonicMicros = getMonotonicMicros();
+    uptimeOffsetMicros =
+        initialState.getUptimeMicros() == 0
+            ? minOffsetMicros
+            : initialState.getUptimeMicros() - startMonotonicMicros;
+    state = State.AWAITING_MAJORITY;
     term.schedule(
-        CONFIRMATION_TIMEOUT,
+        MAJORITY_TIMEOUT,
         () -> {
-          if (state == State.AWAITING_CONFIRMATION) {
+          if (state == State.AWAITING_MAJORITY) {
             state = State.LOWER_BOUND;
+            storeTimeIfDue(/* hasChanged= */ false);
             availability.complete(null);
           }
         });
@@ -233,72 +307,93 @@ final class ClusterClock {
     if (state == State.UNKNOWN) {
       // The minimum of wide bounds can be the clock of one wrong host.
       if (!median.hasMinimum()
-          || median.computeMaxLagMicros(median.minOffsetMicros()) > MAX_CONFIRMED_LAG_MICROS) {
+          || median.computeMaxLagMicros(median.minOffsetMicros()) > MAX_SYNCHRONIZED_LAG_MICROS) {
         return;
       }
       initializeOffset(median.minOffsetMicros());
-      if (hadTablesAtStart) {
-        pendingSteps.suspendErasure(getMonotonicMicros() + offsetMicros);
-      }
     }
     offsetMicros = median.clampOffset(offsetMicros);
-    long changeMicros = offsetMicros - recordedOffsetMicros;
-    long suspendMicros = ClusterTimes.isStep(changeMicros) ? recordSuspend(changeMicros) : 0;
-    storeTimeIfDue(updatePendingSteps(median), suspendMicros);
+    boolean hasStepped = ClusterTimes.isStep(offsetMicros - recordedOffsetMicros);
     maxLagMicros = median.computeMaxLagMicros(offsetMicros);
     uncertaintyMicros = Math.min(uncertaintyMicros, maxLagMicros);
-    if (maxLagMicros <= MAX_CONFIRMED_LAG_MICROS) {
-      state = State.CONFIRMED;
-      availability.complete(null);
-    }
-  }
-
-  /** Records and returns the part of {@code changeMicros} that a suspend explains, or 0. */
-  private long recordSuspend(long changeMicros) {
-    long suspendMicros = suspendDetector.consumeSuspendMicros(changeMicros);
-    // Before the confirmation, the whole step counts as a downtime.
-    if (suspendMicros == 0 || !isConfirmed()) {
-      return 0;
-    }
-    recordedOffsetMicros += suspendMicros;
-    pendingSteps.recordSuspend(suspendMicros);
-    LOGGER.info(
-        "Cluster time has stepped by {} ms after a suspend of this machine", suspendMicros / 1_000);
-    return suspendMicros;
-  }
-
-  /** Returns the step that the offset has made, or 0. */
-  private long updatePendingSteps(ClockBounds median) {
     long elapsedMicros = getMonotonicMicros() - lastVoteMicros;
     lastVoteMicros += elapsedMicros;
-    long stepMicros = offsetMicros - recordedOffsetMicros;
-    if (ClusterTimes.isStep(stepMicros)) {
-      recordedOffsetMicros = offsetMicros;
-      pendingSteps.recordStep(
-          stepMicros, /* includesDowntime= */ !isConfirmed(), getStepDelayMicros());
-      ClusterTimes times = pendingSteps.computeTimes(lastVoteMicros + offsetMicros);
-      LOGGER
-          .atLevel(isConfirmed() ? Level.WARN : Level.INFO)
-          .log(
-              "Cluster time has stepped by {} ms. Erasure by age lags by {} ms, until {} has passed",
-              stepMicros / 1_000,
-              (times.nowMicros() - times.erasureMicros()) / 1_000,
-              MasterSettings.CLOCK_STEP_DELAY.key());
-      return stepMicros;
+    boolean wasSynchronized = isSynchronized();
+    if (maxLagMicros <= MAX_SYNCHRONIZED_LAG_MICROS) {
+      state = State.SYNCHRONIZED;
     }
-    // Without a majority at this time, the clocks may already have been corrected.
-    if (median.minOffsetMicros() >= offsetMicros - MAX_CONFIRMED_LAG_MICROS) {
-      pendingSteps.advanceAges(elapsedMicros, getStepDelayMicros());
+    if (!wasSynchronized) {
+      recordDowntime();
+    } else if (hasStepped) {
+      recordStep();
+    } else if (isKeptByMajority(median)) {
+      previousOffsets.advanceAges(elapsedMicros);
+      long maxDriftMicros = elapsedMicros / MIN_ELAPSED_TO_DRIFT_RATIO;
+      recordedOffsetMicros +=
+          Math.clamp(offsetMicros - recordedOffsetMicros, -maxDriftMicros, maxDriftMicros);
     }
-    return 0;
+    boolean hasChanged = hasStepped || isSynchronized() != wasSynchronized;
+    storeTimeIfDue(hasChanged);
+    if (isSynchronized()) {
+      availability.complete(null);
+    }
+    if (hasChanged) {
+      listWarnings()
+          .forEach(warning -> LOGGER.warn("Some writes may be refused, because {}", warning));
+    }
   }
 
-  /** One edit stores a step and its effects, so that a failover neither repeats nor omits them. */
-  private void storeTimeIfDue(long stepMicros, long suspendMicros) {
+  /** Without a majority at this time, the clocks may already have been corrected. */
+  private boolean isKeptByMajority(ClockBounds median) {
+    return median.minOffsetMicros() >= offsetMicros - MAX_SYNCHRONIZED_LAG_MICROS;
+  }
+
+  /** Evaluates the whole change since the stored time again, until the term is synchronized. */
+  private void recordDowntime() {
+    long nowMicros = getMonotonicMicros() + offsetMicros;
+    long changeMicros = offsetMicros - initialOffsetMicros;
+    Optional<ClockBounds> proof =
+        voters
+            .getBootClocks()
+            .measureDowntime(initialState.getBootClocksList(), startMonotonicMicros);
+    provedDowntimeMicros = proof.map(bounds -> bounds.clampOffset(changeMicros)).orElse(0L);
+    if (!isSynchronized()) {
+      // A lower bound that lacks part of the downtime is no step back.
+      provedDowntimeMicros = Math.clamp(changeMicros, 0, provedDowntimeMicros);
+    }
+    recordedOffsetMicros = offsetMicros;
+    previousOffsets = new PreviousClockOffsets(initialState.getOffsets(), getStepDelayMicros());
+    // 0.1.0 stored no time, so any earlier time may be the correct one.
+    long stepMicros = hasTablesWithoutTime ? nowMicros : changeMicros - provedDowntimeMicros;
+    if (!ClusterTimes.isStep(stepMicros)) {
+      return;
+    }
+    if (stepMicros < 0 && proof.isPresent() && isSynchronized()) {
+      previousOffsets.recordJump(stepMicros, nowMicros);
+    } else {
+      previousOffsets.recordDowntime(stepMicros, nowMicros);
+    }
+  }
+
+  private void recordStep() {
+    long nowMicros = getMonotonicMicros() + offsetMicros;
+    long stepMicros = offsetMicros - recordedOffsetMicros;
+    recordedOffsetMicros = offsetMicros;
+    LOGGER.warn("Cluster time has stepped by {} ms", stepMicros / 1_000);
+    // One hardware clock sets both clocks after a suspend, so their agreement proves nothing.
+    long suspendMicros = suspendDetector.consumeSuspendMicros(stepMicros);
+    if (suspendMicros != 0) {
+      previousOffsets.recordDowntime(suspendMicros, nowMicros);
+    }
+    if (stepMicros != suspendMicros) {
+      previousOffsets.recordJump(stepMicros - suspendMicros, nowMicros);
+    }
+  }
+
+  private void storeTimeIfDue(boolean hasChanged) {
     long timeMicros = getMonotonicMicros() + offsetMicros;
     MetadataState metadata = store.getState();
-    // The first vote of a term always counts: a correction can cancel its downtime exactly.
-    if (stepMicros == 0 && suspendMicros == 0 && hasStoredTime) {
+    if (!hasChanged && hasStoredTime) {
       if (Math.abs(timeMicros - metadata.getClusterTimeMicros()) < STORE_INTERVAL_MICROS) {
         return;
       }
@@ -309,35 +404,36 @@ final class ClusterClock {
       }
     }
     hasStoredTime = true;
-    RetirementTimes retirementTimes = createRetirementTimes(timeMicros, stepMicros, suspendMicros);
     term.runInBackground(
         store.update(
             edit -> {
-              putTimeRows(edit, timeMicros);
-              retirementTimes.reviseSchemas(metadata, edit);
+              if (!metadata.getClockState().hasOffsets()) {
+                long maxTimeMicros = isSynchronized() ? timeMicros : Long.MAX_VALUE;
+                ClockMigration.finalizeSchemas(metadata, maxTimeMicros, edit);
+              }
+              putTimeRows(edit);
             }),
         "storing the cluster time");
   }
 
-  private void putTimeRows(MetadataEdit edit, long timeMicros) {
+  private void putTimeRows(MetadataEdit edit) {
     isStoreDeferred = false;
-    edit.putRow(MetadataRows.ofClusterTime(timeMicros));
-    ClockSteps steps = pendingSteps.toMessage();
-    if (!steps.equals(store.getState().getClockSteps())) {
-      edit.putRow(MetadataRows.of(steps));
-    }
-  }
-
-  private RetirementTimes createRetirementTimes(
-      long timeMicros, long stepMicros, long suspendMicros) {
-    return new RetirementTimes(
-        pendingSteps.computeTimes(timeMicros),
-        stepMicros,
-        suspendMicros,
-        pendingSteps.computeUnexplainedJumpMicros(),
-        /* includesDowntime= */ !isConfirmed(),
-        pendingSteps.hasForwardJump(),
-        getStepDelayMicros());
+    long nowNanos = term.getNowNanos();
+    long uptimeMicros = nowNanos / 1_000 + uptimeOffsetMicros + provedDowntimeMicros;
+    edit.putRow(MetadataRows.ofClusterTime(nowNanos / 1_000 + offsetMicros));
+    edit.putRow(
+        MetadataRows.of(
+            ClockState.newBuilder()
+                .setUptimeMicros(uptimeMicros)
+                .setOffsets(previousOffsets.toMessage())
+                .addAllBootClocks(
+                    isSynchronized()
+                        ? voters.getBootClocks().sampleClocks(nowNanos)
+                        // The next term can then prove the downtime that this one has not counted.
+                        : BootClocks.advanceSamples(
+                            initialState.getBootClocksList(),
+                            uptimeMicros - initialState.getUptimeMicros()))
+                .build()));
   }
 
   private long getStepDelayMicros() {

@@ -28,7 +28,8 @@ public record ClusterSnapshot(
     int garbageCount,
     List<FileServerSummary> fileServers,
     Optional<FileHealthReport> fileHealth,
-    GrowthRestriction growthRestriction) {
+    GrowthRestriction growthRestriction,
+    List<String> clockWarnings) {
   /** A table with its regions in key order. */
   public record Table(TableSchema schema, List<RegionRecord> regions) {}
 

@@ -16,7 +16,6 @@ import io.regionstore.protocol.RegionVersion;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
-import io.regionstore.storage.row.ProvisionalRetirements;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -116,10 +115,7 @@ final class CommitRules {
     }
     AppliedRetention applied = request.getAppliedRetention();
     TableSchema schema = state.getTableById(record.getTableId()).getSchema();
-    return ProvisionalRetirements.findEarliestSchema(schema)
-        .orElse(schema)
-        .getRetiredRulesList()
-        .stream()
+    return schema.getRetiredRulesList().stream()
         .skip(applied.getRetentionVersion())
         .anyMatch(retired -> retired.getRetiredAtMicros() < applied.getTimeMicros());
   }

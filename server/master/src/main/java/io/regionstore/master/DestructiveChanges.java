@@ -3,6 +3,8 @@ package io.regionstore.master;
 import io.regionstore.protocol.FamilySchema;
 import io.regionstore.protocol.RetentionRule;
 import io.regionstore.protocol.TableSchema;
+import io.regionstore.protocol.TableSchemaOrBuilder;
+import io.regionstore.storage.row.Retention;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -52,7 +54,16 @@ final class DestructiveChanges {
     };
   }
 
-  static Optional<FamilySchema> findFamily(TableSchema schema, int familyId) {
+  /** Returns true only if {@code next} expires every cell that {@code current} expires by age. */
+  static boolean keepsAgeLimits(RetentionRule next, RetentionRule current) {
+    return current.hasAnyOf()
+        ? current.getAnyOf().getRulesList().stream()
+            .allMatch(operand -> keepsAgeLimits(next, operand))
+        : !Retention.hasAgeLimit(current)
+            || retainsAtLeast(/* next= */ current, /* current= */ next);
+  }
+
+  static Optional<FamilySchema> findFamily(TableSchemaOrBuilder schema, int familyId) {
     return schema.getFamiliesList().stream()
         .filter(family -> family.getFamilyId() == familyId)
         .findAny();

@@ -101,6 +101,10 @@ public final class Master implements Service {
     serveIfActive(
         AdminMethods.READ_SNAPSHOT,
         (master, request) -> master.snapshotAdmin.readSnapshot(request));
+    serveIfActive(
+        AdminMethods.GET_CLOCK_STATUS,
+        (master, request) -> master.probe().thenApply(_ -> master.clock.getStatus()));
+    serveChange(AdminMethods.CONFIRM_CLOCK, (master, request) -> master.clock.confirmTime());
     serveIfActive(AdminMethods.GET_CLUSTER_STATUS, (master, request) -> master.getClusterStatus());
     serveIfActive(
         AdminMethods.CHECK,
@@ -111,6 +115,7 @@ public final class Master implements Service {
                 .thenApply(
                     report ->
                         report.toBuilder()
+                            .addAllWarnings(master.clock.listWarnings())
                             .addAllViolations(master.clock.listViolations())
                             .addAllViolations(master.growthLimiter.listViolations())
                             .build()));
@@ -237,6 +242,10 @@ public final class Master implements Service {
           "cluster.time.confirmed",
           "1 while a majority of the known hosts confirms cluster time",
           master.clock.hasMajority() ? 1 : 0);
+      sink.addGauge(
+          "clock.step.unconfirmed",
+          "1 while a downtime or step of cluster time is unconfirmed",
+          master.clock.listWarnings().size());
       master.balancer.reportMetrics(sink);
     }
   }

@@ -64,7 +64,7 @@ public final class MasterSettings {
       definePositiveDuration(
           "master.clock-step-delay",
           "24h",
-          "How long a step of cluster time, or a downtime, must stay uncorrected before the cells and undo snapshots that it expires are erased.");
+          "The running time after which a step of cluster time, or a downtime that no host's boot clock proves, counts as confirmed without 'clock confirm'.");
 
   public static final Setting<Duration> UNDO_PERIOD =
       definePositiveDuration(

@@ -68,9 +68,9 @@ final class MergeCoordinator {
       term.runPeriodically(
           PLAN_INTERVAL,
           () -> {
-            if (clock.isConfirmed()) {
+            if (clock.isSynchronized()) {
               planner
-                  .findNextPairs(clock.getConfirmedTimes().erasureMicros())
+                  .findNextPairs(clock.getSynchronizedTimes().erasureMicros())
                   .forEach(this::startAutomaticMerge);
             }
           });

@@ -46,8 +46,8 @@ final class MetadataRows {
     return MetadataRow.newBuilder().setSnapshotRegion(region).build();
   }
 
-  static MetadataRow of(ClockSteps steps) {
-    return MetadataRow.newBuilder().setClockSteps(steps).build();
+  static MetadataRow of(ClockState clock) {
+    return MetadataRow.newBuilder().setClockState(clock).build();
   }
 
   static MetadataRow ofClusterTime(long timeMicros) {
@@ -80,7 +80,7 @@ final class MetadataRows {
     return switch (row.getContentCase()) {
       case COUNTERS -> "counters";
       case CLUSTER_TIME_MICROS -> "cluster-time";
-      case CLOCK_STEPS -> "clock-steps";
+      case CLOCK_STEPS, CLOCK_STATE -> "clock-steps";
       case CLOCK_VOTER -> "clock-voter/" + row.getClockVoter().getName();
       case TABLE -> formatKey("table", row.getTable().getSchema().getTableId());
       case REGION -> formatKey("region", row.getRegion().getRegionId());

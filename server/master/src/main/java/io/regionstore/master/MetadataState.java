@@ -53,6 +53,7 @@ final class MetadataState {
   private MetadataSize tablesSize = MetadataSize.ZERO;
   private long clusterTimeMicros;
   private ClockSteps clockSteps = ClockSteps.getDefaultInstance();
+  private ClockState clockState = ClockState.getDefaultInstance();
   private IdCounters counters = IdCounters.getDefaultInstance();
 
   /** Creates an empty state that is responsible for the incarnations from {@code minServerId}. */
@@ -224,8 +225,13 @@ final class MetadataState {
     return clusterTimeMicros;
   }
 
+  /** Returns the row of 0.3.0, if this state was loaded with it. */
   ClockSteps getClockSteps() {
     return clockSteps;
+  }
+
+  ClockState getClockState() {
+    return clockState;
   }
 
   /** Returns the size of the rows of all tables, without their snapshots. */
@@ -326,6 +332,7 @@ final class MetadataState {
       case SNAPSHOT_REGION -> snapshots.addRegion(row.getSnapshotRegion());
       case CLUSTER_TIME_MICROS -> clusterTimeMicros = row.getClusterTimeMicros();
       case CLOCK_STEPS -> clockSteps = row.getClockSteps();
+      case CLOCK_STATE -> clockState = row.getClockState();
       case CLOCK_VOTER -> clockVotersByName.put(row.getClockVoter().getName(), row.getClockVoter());
       case SERVER -> serversById.put(row.getServer().getServerId(), row.getServer());
       case GARBAGE_FILE_ID -> garbageFileIds.add(row.getGarbageFileId());
@@ -377,7 +384,7 @@ final class MetadataState {
           removeFromGroup(parentRowsByFileId, file.getFileId(), MetadataRows.getKey(row));
         }
       }
-      case COUNTERS, CLUSTER_TIME_MICROS, CLOCK_STEPS, CONTENT_NOT_SET -> {}
+      case COUNTERS, CLUSTER_TIME_MICROS, CLOCK_STEPS, CLOCK_STATE, CONTENT_NOT_SET -> {}
     }
   }
 

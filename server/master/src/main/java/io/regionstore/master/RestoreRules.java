@@ -7,6 +7,7 @@ import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.protocol.FamilySchema;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.RangeTombstone;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.TableSchema;
 import java.util.HashSet;
@@ -45,6 +46,29 @@ final class RestoreRules {
             "the bounds of fileId=" + file.getFileId() + " exceed the range of its region");
       }
     }
+  }
+
+  /**
+   * Returns {@code region} without the operation times of its source cluster, whose uptime differs.
+   * No operation on the source table is retried on the restored one.
+   */
+  static RegionRecord expireOperationIds(RegionRecord region, long uptimeMicros) {
+    RegionRecord.Builder result =
+        region.toBuilder().clearDiscardedOperationTimeNanos().clearDiscardedRangeDeleteTimeNanos();
+    for (FileReference.Builder file : result.getFilesBuilderList()) {
+      if (file.hasMaxOperationTimeNanos()) {
+        file.setMaxOperationTimeNanos(0);
+      }
+      if (file.hasErasableOperationTimeNanos()) {
+        file.setErasableOperationTimeNanos(0);
+      }
+    }
+    // The time of a range tombstone also starts the deadline for the erasure of its rows.
+    for (RangeTombstone.Builder tombstone : result.getRangeTombstonesBuilderList()) {
+      tombstone.setOperationTimeNanos(
+          Math.min(tombstone.getOperationTimeNanos(), uptimeMicros * 1_000));
+    }
+    return result.build();
   }
 
   /** Any other file could belong to another table, or be deleted while the new table uses it. */

@@ -11,6 +11,7 @@ import io.regionstore.protocol.FamilySchema;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.RetentionRule;
+import io.regionstore.protocol.RetiredRules;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.protocol.TableSchemaOrBuilder;
 import io.regionstore.runtime.ErrorCode;
@@ -102,19 +103,30 @@ final class SchemaRules {
     if (changedFamilies.isEmpty()) {
       return;
     }
-    next.addRetiredRules(
-        RetirementTimes.retireRules(
-            TableSchema.newBuilder().addAllFamilies(changedFamilies).build(), clock.get()));
+    ClusterTimes times = clock.get();
+    boolean relaxesAgeLimit =
+        changedFamilies.stream()
+            .anyMatch(
+                family ->
+                    !DestructiveChanges.keepsAgeLimits(
+                        DestructiveChanges.findFamily(next, family.getFamilyId())
+                            .orElseThrow()
+                            .getRetention(),
+                        family.getRetention()));
+    checkArgument(
+        !relaxesAgeLimit || times.isConfirmed(),
+        "table '%s' is unchanged, because an unconfirmed downtime or step of cluster time leaves it open which cells its age limit has expired: %s"
+            .formatted(current.getName(), ClusterTimes.CONFIRMATION_ADVICE));
+    next.addRetiredRulesBuilder()
+        .setRules(TableSchema.newBuilder().addAllFamilies(changedFamilies))
+        // Otherwise the new rules also hide whatever has expired since the erasure time.
+        .setRetiredAtMicros(relaxesAgeLimit ? times.nowMicros() : times.erasureMicros());
     checkRetiredRulesSize(next);
   }
 
-  /** Counts nothing that the master adds later, so an accepted history can always be restored. */
   static void checkRetiredRulesSize(TableSchemaOrBuilder schema) {
     checkArgument(
-        schema.getRetiredRulesList().stream()
-                .mapToInt(
-                    rules -> RetirementTimes.clearRevisionState(rules).build().getSerializedSize())
-                .sum()
+        schema.getRetiredRulesList().stream().mapToInt(RetiredRules::getSerializedSize).sum()
             <= MAX_RETIRED_RULES_BYTES,
         "the former retention rules of table '%s' would exceed %d bytes: copy it to a new table"
             .formatted(schema.getName(), MAX_RETIRED_RULES_BYTES));

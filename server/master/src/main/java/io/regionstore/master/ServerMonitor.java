@@ -554,7 +554,7 @@ final class ServerMonitor {
         HeartbeatRequest.newBuilder()
             .setServerId(session.getId())
             .setMasterTerm(term.getNumber())
-            .setIsClusterTimeLowerBound(!clock.isConfirmed())
+            .setIsClusterTimeLowerBound(!clock.isSynchronized())
             .setMaxClusterTimeLagMicros(clock.getMaxLagMicros())
             .setGrowthRestriction(growthLimiter.getRestriction())
             .setMemtableUsage(

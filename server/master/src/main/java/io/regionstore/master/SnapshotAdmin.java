@@ -70,10 +70,7 @@ final class SnapshotAdmin {
     return store.read(
         () ->
             SnapshotPage.newBuilder()
-                .setSchema(
-                    RetirementTimes.exportSchema(
-                        snapshots.getByHandle(request.getSnapshot()).getSchema(),
-                        state.getClockSteps()))
+                .setSchema(snapshots.getByHandle(request.getSnapshot()).getSchema())
                 .addAllRegions(
                     snapshots
                         .streamRegionRecords(

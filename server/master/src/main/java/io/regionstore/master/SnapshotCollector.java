@@ -38,6 +38,7 @@ final class SnapshotCollector {
   private final MasterTerm term;
   private final MetadataState state;
   private final ServerMonitor monitor;
+  private final ClusterClock clock;
   private final SplitResolver splitResolver;
   private final FileServiceClient fileService;
   private final FileRepairer repairer;
@@ -51,12 +52,14 @@ final class SnapshotCollector {
       MasterTerm term,
       MetadataState state,
       ServerMonitor monitor,
+      ClusterClock clock,
       SplitResolver splitResolver,
       FileServiceClient fileService,
       FileRepairer repairer) {
     this.term = term;
     this.state = state;
     this.monitor = monitor;
+    this.clock = clock;
     this.splitResolver = splitResolver;
     this.fileService = fileService;
     this.repairer = repairer;
@@ -110,7 +113,8 @@ final class SnapshotCollector {
         state.getGarbageCount(),
         fileService.listFileServers(),
         fileHealth,
-        monitor.getGrowthRestriction());
+        monitor.getGrowthRestriction(),
+        clock.listWarnings());
   }
 
   private static ClusterSnapshot.Server describeProcess(List<ServerSession> shards) {

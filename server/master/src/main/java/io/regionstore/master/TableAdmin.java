@@ -133,7 +133,7 @@ final class TableAdmin {
         && table.getAlterRequestIdsList().contains(request.getRequestId())) {
       return completedFuture(current);
     }
-    TableSchema next = SchemaRules.alterSchema(current, request, clock::getConfirmedTimes);
+    TableSchema next = SchemaRules.alterSchema(current, request, clock::getSynchronizedTimes);
     Function<MetadataEdit, TableSchema> change = edit -> changeTable(request, edit);
     boolean suspendsReads = ReadSuspender.canRelaxRule(current, next);
     if (request.getIsPurge() || !DestructiveChanges.canDestroyCells(current, next)) {
@@ -155,7 +155,7 @@ final class TableAdmin {
     TableSchema schema =
         versions.randomizeVersion(
             table.getSchema(),
-            SchemaRules.alterSchema(table.getSchema(), request, clock::getConfirmedTimes));
+            SchemaRules.alterSchema(table.getSchema(), request, clock::getSynchronizedTimes));
     edit.putRow(
         MetadataRows.of(
             table.toBuilder()

@@ -154,27 +154,7 @@ final class TableCreator {
     return new Creation(
         creation.table,
         creation.remainingRegions,
-        creation.commitAction.andThen(
-            lastEdit -> {
-              copyRetirementTimes(snapshotId, creation.table, lastEdit);
-              snapshots.unpinRegions(snapshotId);
-            }));
-  }
-
-  /** A step of cluster time between two batches revises the snapshot, and not yet its clone. */
-  private void copyRetirementTimes(long snapshotId, TableRecord table, MetadataEdit edit) {
-    state
-        .getSnapshots()
-        .findById(snapshotId)
-        .ifPresent(
-            snapshot -> {
-              TableRecord.Builder revised = table.toBuilder();
-              revised
-                  .getSchemaBuilder()
-                  .clearRetiredRules()
-                  .addAllRetiredRules(snapshot.getSchema().getRetiredRulesList());
-              edit.putRow(MetadataRows.of(revised.build()));
-            });
+        creation.commitAction.andThen(_ -> snapshots.unpinRegions(snapshotId)));
   }
 
   /**
@@ -185,7 +165,7 @@ final class TableCreator {
    */
   private long chooseTableId(long lastTableId, long requestId) {
     long timeMicros = clock.estimateTimeMicros();
-    return clock.isConfirmed() && timeMicros > lastTableId
+    return clock.isSynchronized() && timeMicros > lastTableId
         ? timeMicros
         : Math.max(lastTableId + 1, timeMicros) + Math.floorMod(requestId, TABLE_ID_SKIP_BOUND);
   }
@@ -214,7 +194,7 @@ final class TableCreator {
         RegionBoundary.newBuilder()
             .setCause(RegionBoundary.Cause.REQUEST)
             .setCreationTimeMicros(
-                clock.isConfirmed() ? clock.getConfirmedTimes().latestMicros() : 0)
+                clock.isSynchronized() ? clock.getSynchronizedTimes().latestMicros() : 0)
             .build();
     // No server ever gets this incarnation id, so no daughter can get one of these region ids.
     long reservedId = counters.getLastServerId() + 1;

@@ -52,8 +52,8 @@ final class UndoExpirer {
 
   /** Returns the end of an undo period that starts now, or 0 while cluster time may be behind. */
   long computeExpiryTimeMicros() {
-    return clock.isConfirmed()
-        ? clock.getConfirmedTimes().latestMicros()
+    return clock.isSynchronized()
+        ? clock.getSynchronizedTimes().latestMicros()
             + TimeUnit.MICROSECONDS.convert(term.getSetting(MasterSettings.UNDO_PERIOD))
         : 0;
   }
@@ -87,7 +87,7 @@ final class UndoExpirer {
             .map(snapshot -> snapshot.getSummary().getSnapshotId())
             .toList(),
         term.getNowNanos());
-    if (!clock.isConfirmed()) {
+    if (!clock.isSynchronized()) {
       return;
     }
     for (SnapshotRecord snapshot : listUndoSnapshots()) {
@@ -98,7 +98,7 @@ final class UndoExpirer {
         term.runInBackground(
             store.update(edit -> edit.putRow(MetadataRows.of(updated.build()))),
             "setting the expiry of an undo snapshot");
-      } else if (expiryTimeMicros <= clock.getConfirmedTimes().erasureMicros()
+      } else if (expiryTimeMicros <= clock.getSynchronizedTimes().erasureMicros()
           || hasOutlivedUndoPeriod(snapshot)) {
         dropSnapshot(snapshot, Level.INFO, "it has expired");
       }

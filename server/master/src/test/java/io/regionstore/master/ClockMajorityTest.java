@@ -98,10 +98,10 @@ class ClockMajorityTest {
     startMaster(CLOCK_ERROR);
 
     assertThat(getTimeError()).isBetween(Duration.ofSeconds(-70), Duration.ofSeconds(-60));
-    assertThatThrownBy(clock::getConfirmedTimes).hasMessageContaining("[c, d, e]");
+    assertThatThrownBy(clock::getSynchronizedTimes).hasMessageContaining("[c, d, e]");
     resumeHosts();
     assertTimeError(Duration.ZERO);
-    assertThat(clock.isConfirmed()).isTrue();
+    assertThat(clock.isSynchronized()).isTrue();
   }
 
   @Test
@@ -191,7 +191,7 @@ class ClockMajorityTest {
 
     assertThat(removeVoter("d")).isTrue();
     assertThat(removeVoter("e")).isTrue();
-    assertThat(clock.isConfirmed()).isFalse();
+    assertThat(clock.isSynchronized()).isFalse();
     assertThat(removeVoter("e2")).isTrue();
 
     assertTimeError(Duration.ZERO);

@@ -2,8 +2,6 @@ package io.regionstore.master;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.regionstore.protocol.DataMethods;
-import io.regionstore.protocol.LocateRequest;
 import io.regionstore.rpc.Address;
 import java.time.Duration;
 import java.util.List;
@@ -53,20 +51,8 @@ class ClusterTimeTest {
   }
 
   private void assertClusterTimeStaysCorrect() {
-    Address server = cluster.getProcess(COLOCATED_SERVERS.getFirst()).getContext().address();
-    LocateRequest request = LocateRequest.newBuilder().setTableName(TestCluster.TABLE_NAME).build();
-    for (int sampleIndex = 0; sampleIndex < 200; sampleIndex++) {
-      cluster.simulation.runFor(Duration.ofMillis(10));
-      long clusterTimeMicros =
-          cluster
-              .await(
-                  cluster
-                      .client
-                      .transport()
-                      .call(server, DataMethods.LOCATE, request, TestCluster.TIMEOUT))
-              .getClusterTimeMicros();
-      assertThat(clusterTimeMicros - cluster.client.environment().getWallClockMicros())
-          .isBetween(-1_000_000L, 1_000_000L);
-    }
+    cluster.simulation.runFor(Duration.ofSeconds(3));
+    assertThat(cluster.getClusterTimeErrorMicros()).isBetween(-1_000_000L, 1_000_000L);
+    assertThat(cluster.hasClockStep()).isFalse();
   }
 }

@@ -176,6 +176,7 @@ class GarbageCollectionTest {
         .extracting(MetadataRow::getContentCase)
         .filteredOn(kind -> kind != MetadataRow.ContentCase.CLOCK_VOTER)
         .containsExactly(
+            MetadataRow.ContentCase.CLOCK_STATE,
             MetadataRow.ContentCase.CLUSTER_TIME_MICROS,
             MetadataRow.ContentCase.COUNTERS,
             MetadataRow.ContentCase.SERVER);

@@ -5,10 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.regionstore.metadata.SplitJournal;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.ClusterMethods;
-import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Empty;
-import io.regionstore.protocol.LocateRequest;
-import io.regionstore.protocol.LocateResponse;
 import io.regionstore.protocol.MasterRecord;
 import io.regionstore.protocol.RegionSummary;
 import io.regionstore.protocol.SplitAtKeyRequest;
@@ -356,26 +353,14 @@ class RecoveryTest {
   @Test
   void outvotesWrongClockOfNewMaster() {
     SimulatedProcess master = cluster.getActiveMaster();
-    long expectedMaxMicros = cluster.client.environment().getWallClockMicros() + 60_000_000;
+
     List.of("master-0", "master-1")
         .forEach(name -> cluster.getProcess(name).setClockOffset(Duration.ofDays(365)));
     master.kill();
-    LocateRequest request = LocateRequest.newBuilder().setTableName(TestCluster.TABLE_NAME).build();
-    for (int sample = 0; sample < 1_000; sample++) {
-      simulation.runFor(Duration.ofMillis(1));
-      LocateResponse response =
-          cluster.await(
-              cluster
-                  .client
-                  .transport()
-                  .call(
-                      TestCluster.getAddress("server-0"),
-                      DataMethods.LOCATE,
-                      request,
-                      TestCluster.TIMEOUT));
-      assertThat(response.getClusterTimeMicros())
-          .isBetween(expectedMaxMicros - 61_000_000, expectedMaxMicros);
-    }
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(cluster.getClusterTimeErrorMicros()).isBetween(-1_000_000L, 1_000_000L);
+    assertThat(cluster.hasClockStep()).isFalse();
   }
 
   private List<Set<Long>> groupRegionIdsByOwner() {

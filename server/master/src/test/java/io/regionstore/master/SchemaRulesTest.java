@@ -27,8 +27,7 @@ class SchemaRulesTest {
     RetiredRules rules =
         RetiredRules.newBuilder().setRetiredAtMicros(2).setMinRetiredAtMicros(1).build();
     int ruleCount = (256 << 10) / rules.getSerializedSize();
-    RetiredRules revised =
-        rules.toBuilder().setLaterJumpMicros(1).setIsFinalForWrites(true).build();
+    RetiredRules revised = rules.toBuilder().setLaterJumpMicros(1).build();
     TableSchema.Builder schema =
         TableSchema.newBuilder()
             .setName("table")
@@ -36,9 +35,16 @@ class SchemaRulesTest {
             .addFamilies(FamilySchema.newBuilder().setFamilyId(1).setName("family"))
             .addAllRetiredRules(Collections.nCopies(ruleCount, revised));
 
-    RestoreRules.checkSchema(schema.build());
+    RestoreRules.checkSchema(
+        ClockMigration.finalizeRuleChanges(schema.build(), /* jumpMicros= */ 0, Long.MAX_VALUE));
 
-    assertThatThrownBy(() -> RestoreRules.checkSchema(schema.addRetiredRules(rules).build()))
+    assertThatThrownBy(
+            () ->
+                RestoreRules.checkSchema(
+                    schema
+                        .clearRetiredRules()
+                        .addAllRetiredRules(Collections.nCopies(ruleCount + 1, rules))
+                        .build()))
         .hasMessageContaining("former retention rules");
   }
 

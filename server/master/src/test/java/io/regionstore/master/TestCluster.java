@@ -241,6 +241,18 @@ final class TestCluster {
     return getStatus().getRegionServersList().stream().map(ServerSummary::getRegionCount).toList();
   }
 
+  /** Returns whether cluster time has stepped within the step delay, even if it has returned. */
+  boolean hasClockStep() {
+    return listMetadataRows().stream()
+        .anyMatch(row -> row.getClockState().getOffsets().getPreviousOffsetsCount() > 0);
+  }
+
+  long getClusterTimeErrorMicros() {
+    return callMaster(AdminMethods.GET_CLOCK_STATUS, Empty.getDefaultInstance())
+            .getClusterTimeMicros()
+        - client.environment().getWallClockMicros();
+  }
+
   CheckReport check() {
     return callMaster(AdminMethods.CHECK, Empty.getDefaultInstance());
   }

@@ -91,13 +91,13 @@ public final class ClusterMap {
   }
 
   /** Responds to {@code request}, unless this map lacks its table. */
-  public Optional<LocateResponse> locate(LocateRequest request, long clusterTimeMicros) {
+  public Optional<LocateResponse> locate(LocateRequest request, long uptimeMicros) {
     TableSchema schema = schemasByName.get(request.getTableName());
     if (schema == null) {
       return Optional.empty();
     }
     LocateResponse.Builder response =
-        LocateResponse.newBuilder().setSchema(schema).setClusterTimeMicros(clusterTimeMicros);
+        LocateResponse.newBuilder().setSchema(schema).setUptimeMicros(uptimeMicros);
     int maxCount = Math.clamp(request.getMaxLocationCount(), 1, MAX_LOCATIONS_PER_RESPONSE);
     Iterator<RegionLocation> locations =
         iterateLocations(schema.getTableId(), request.getKey(), request.getIsReverse());

@@ -1,7 +1,6 @@
 package io.regionstore.metadata;
 
 import com.google.protobuf.ByteString;
-import io.regionstore.protocol.ClockStepHistory;
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.MemtableUsage;
@@ -23,8 +22,8 @@ public interface ClusterView {
 
   ClusterTimes getClusterTimes();
 
-  /** Returns cluster time minus the event loop's monotonic clock, without reading a clock. */
-  default long getTimeOffsetMicros() {
+  /** Returns the clock of operation ids, or 0 while it is unknown. */
+  default long getUptimeMicros() {
     return 0;
   }
 
@@ -39,16 +38,6 @@ public interface ClusterView {
 
   /** Returns how far an assigned timestamp can be behind. */
   default long getMaxTimeLagMicros() {
-    return 0;
-  }
-
-  /** Returns when the pending steps occurred, including those before this process started. */
-  default ClockStepHistory getStepHistory() {
-    return ClockStepHistory.getDefaultInstance();
-  }
-
-  /** Returns the cluster time from which it has advanced without a step. */
-  default long getLastStepTimeMicros() {
     return 0;
   }
 }

@@ -46,7 +46,8 @@ record ConsoleView(
           0,
           List.of(),
           Optional.empty(),
-          GrowthRestriction.NO_RESTRICTION);
+          GrowthRestriction.NO_RESTRICTION,
+          List.of());
 
   record TableView(String name, Totals totals) {}
 

@@ -118,6 +118,7 @@ final class HealthCheck {
               "writes fail: the metadata is above its limit in the master's heap");
       case NO_RESTRICTION, UNRECOGNIZED -> {}
     }
+    snapshot.clockWarnings().forEach(warning -> addCause(Level.DEGRADED, warning));
     snapshot.fileHealth().ifPresent(this::checkFiles);
     checkFileServers(snapshot, FileServerSummary.State.UNREACHABLE, "the master cannot reach");
     checkFileServers(snapshot, FileServerSummary.State.DISK_FAILED, "the disk has failed on");

@@ -25,6 +25,13 @@ class HealthCheckTest {
   }
 
   @Test
+  void reportsUnconfirmedTime() {
+    source.clockWarnings = List.of("a step is unconfirmed");
+    assertThat(evaluateHealth().level()).isEqualTo(Level.DEGRADED);
+    assertThat(evaluateHealth().causes().getFirst().description()).contains("unconfirmed");
+  }
+
+  @Test
   void isHealthyWithoutCauses() {
     assertThat(evaluateHealth()).isEqualTo(new Verdict(Level.HEALTHY, List.of()));
   }

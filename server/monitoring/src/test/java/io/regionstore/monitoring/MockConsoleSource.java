@@ -24,6 +24,7 @@ final class MockConsoleSource {
   volatile List<HistoryInterval> intervals = List.of();
   volatile boolean isActive = true;
   GrowthRestriction growthRestriction = GrowthRestriction.NO_RESTRICTION;
+  volatile List<String> clockWarnings = List.of();
 
   /** The RPC address of master-2, which is the active master unless {@link #isActive}. */
   volatile Optional<Address> otherMaster = Optional.empty();
@@ -53,7 +54,8 @@ final class MockConsoleSource {
             0,
             fileServers,
             regions.fileHealth(),
-            growthRestriction);
+            growthRestriction,
+            clockWarnings);
     return new ConsoleState(
         "master-1",
         Optional.of(cluster).filter(_ -> isActive),

@@ -89,7 +89,8 @@ final class Snapshots {
         0,
         List.of(),
         Optional.of(new FileHealthReport(10, serverCount == 0 ? 3 : 0, List.of(), List.of())),
-        GrowthRestriction.NO_RESTRICTION);
+        GrowthRestriction.NO_RESTRICTION,
+        List.of());
   }
 
   /** Returns a split with a stall of 12.5 ms, whose daughters are numbered as in a binary heap. */

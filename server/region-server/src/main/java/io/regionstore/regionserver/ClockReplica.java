@@ -1,9 +1,7 @@
 package io.regionstore.regionserver;
 
-import io.regionstore.protocol.ClockStepHistory;
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.HeartbeatRequest;
-import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
@@ -18,39 +16,36 @@ final class ClockReplica {
 
   private final LongSupplier monotonicNanos;
   private long offsetMicros = NO_OFFSET;
-  private long stableOffsetMicros;
+  private long trustedOffsetMicros;
   private long erasureOffsetMicros;
   private long latestOffsetMicros;
-  private long jumpMicros;
-  private List<Long> formerTimeLagsMicros = List.of();
-  private long lastStepOffsetMicros;
-  private long lastStepTimeMicros;
-  private ClockStepHistory masterStepHistory = ClockStepHistory.getDefaultInstance();
+  private long protectedOffsetMicros;
+  private long uptimeOffsetMicros;
   private long lastMasterTerm;
   private long lastSequence;
-  private long maxStableLagMicros;
+  private long maxLatestLagMicros;
   private long maxLagMicros = Long.MAX_VALUE;
 
   ClockReplica(LongSupplier monotonicNanos) {
     this.monotonicNanos = monotonicNanos;
   }
 
-  /** Returns the cluster time, or 0, which clients ignore, until a heartbeat has carried one. */
+  /** Returns the cluster time, or 0 until a heartbeat has carried one. */
   long getTimeMicros() {
     return offsetMicros == NO_OFFSET ? 0 : getMonotonicMicros() + offsetMicros;
   }
 
-  /** Returns the offset from the monotonic clock, or 0 until a heartbeat has carried a time. */
-  long getOffsetMicros() {
-    return offsetMicros == NO_OFFSET ? 0 : offsetMicros;
+  /** Returns the uptime, or 0, which clients ignore, until a heartbeat has carried one. */
+  long getUptimeMicros() {
+    return offsetMicros == NO_OFFSET ? 0 : getMonotonicMicros() + uptimeOffsetMicros;
   }
 
   /**
-   * Returns how far an assigned timestamp can be behind. After a confirmed time, only a step back
-   * raises it.
+   * Returns how far an assigned timestamp can be behind. After a synchronized time, only a step
+   * back raises it.
    */
   long getMaxLagMicros() {
-    return Math.max(maxLagMicros, maxStableLagMicros);
+    return Math.max(maxLagMicros, maxLatestLagMicros);
   }
 
   ClusterTimes getTimes() {
@@ -60,27 +55,10 @@ final class ClockReplica {
     long nowMicros = getMonotonicMicros();
     return new ClusterTimes(
         nowMicros + offsetMicros,
-        nowMicros + stableOffsetMicros,
         nowMicros + erasureOffsetMicros,
+        nowMicros + trustedOffsetMicros,
         nowMicros + latestOffsetMicros,
-        jumpMicros,
-        formerTimeLagsMicros);
-  }
-
-  /** Returns the cluster time after its last step, or else the first one that was received. */
-  long getLastStepTimeMicros() {
-    return lastStepTimeMicros;
-  }
-
-  /**
-   * Returns the master's history, with the lower of two upper bounds on the time of the last step.
-   * The master counts a failover as a step, and this process counts its own start.
-   */
-  ClockStepHistory getStepHistory() {
-    return masterStepHistory.hasLastStepTimeMicros()
-            && masterStepHistory.getLastStepTimeMicros() <= lastStepTimeMicros
-        ? masterStepHistory
-        : masterStepHistory.toBuilder().setLastStepTimeMicros(lastStepTimeMicros).build();
+        nowMicros + protectedOffsetMicros);
   }
 
   void applyHeartbeat(HeartbeatRequest heartbeat) {
@@ -98,23 +76,20 @@ final class ClockReplica {
     long receivedOffsetMicros = heartbeat.getClusterTimeMicros() - nowMicros;
     offsetMicros = Math.max(offsetMicros, receivedOffsetMicros);
     maxLagMicros = Math.min(maxLagMicros, heartbeat.getMaxClusterTimeLagMicros());
-    maxStableLagMicros = heartbeat.getMaxStableTimeLagMicros();
-    // A lead over an unconfirmed time can be a step that the new master has not seen.
+    maxLatestLagMicros = heartbeat.getMaxLatestTimeLagMicros();
+    // A lead over a lower bound can be a step that the new master has not seen.
     long delayMicros =
         heartbeat.getIsClusterTimeLowerBound() ? 0 : offsetMicros - receivedOffsetMicros;
-    stableOffsetMicros = heartbeat.getStableTimeMicros() + delayMicros - nowMicros;
+    long sendMicros = nowMicros - delayMicros;
+    uptimeOffsetMicros = heartbeat.getUptimeMicros() - sendMicros;
     erasureOffsetMicros = heartbeat.getErasureTimeMicros() - nowMicros;
-    latestOffsetMicros =
-        Math.max(
-            Math.max(offsetMicros, stableOffsetMicros),
-            heartbeat.getLatestTimeMicros() + delayMicros - nowMicros);
-    masterStepHistory = heartbeat.getStepHistory();
-    jumpMicros = heartbeat.getJumpMicros();
-    formerTimeLagsMicros = List.copyOf(heartbeat.getFormerTimeLagsMicrosList());
-    if (ClusterTimes.isStep(offsetMicros - lastStepOffsetMicros)) {
-      lastStepOffsetMicros = offsetMicros;
-      lastStepTimeMicros = nowMicros + offsetMicros;
-    }
+    trustedOffsetMicros = Math.max(offsetMicros, heartbeat.getTrustedTimeMicros() - sendMicros);
+    latestOffsetMicros = Math.max(offsetMicros, heartbeat.getLatestTimeMicros() - sendMicros);
+    protectedOffsetMicros =
+        heartbeat.getMaxProtectedTimestampMicros()
+            - nowMicros
+            + offsetMicros
+            - receivedOffsetMicros;
   }
 
   private long getMonotonicMicros() {

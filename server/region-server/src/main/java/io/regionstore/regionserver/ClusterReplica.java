@@ -3,7 +3,6 @@ package io.regionstore.regionserver;
 import com.google.protobuf.ByteString;
 import io.regionstore.metadata.ClusterMap;
 import io.regionstore.metadata.ClusterView;
-import io.regionstore.protocol.ClockStepHistory;
 import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.ClusterMapUpdate;
 import io.regionstore.protocol.ClusterTimes;
@@ -134,7 +133,7 @@ final class ClusterReplica implements ClusterView {
   }
 
   Optional<LocateResponse> locate(LocateRequest request) {
-    return map.locate(request, getClusterTimeMicros());
+    return map.locate(request, getUptimeMicros());
   }
 
   @Override
@@ -158,8 +157,8 @@ final class ClusterReplica implements ClusterView {
   }
 
   @Override
-  public long getTimeOffsetMicros() {
-    return clock.getOffsetMicros();
+  public long getUptimeMicros() {
+    return clock.getUptimeMicros();
   }
 
   @Override
@@ -170,16 +169,6 @@ final class ClusterReplica implements ClusterView {
   @Override
   public MemtableUsage getMemtableUsage() {
     return memtableUsage;
-  }
-
-  @Override
-  public ClockStepHistory getStepHistory() {
-    return clock.getStepHistory();
-  }
-
-  @Override
-  public long getLastStepTimeMicros() {
-    return clock.getLastStepTimeMicros();
   }
 
   @Override

@@ -244,7 +244,7 @@ final class CompactionScheduler {
                         record.getFilesList(),
                         host.regions().getSharedFileUsage()::isMostlyLive,
                         host.getSchema(region.getTableId()),
-                        host.cluster().getClusterTimes(),
+                        host.getStorageTimes(),
                         host.cluster().getGrowthRestriction()),
                 new ErasurePolicy(host).planRewrite(record))
             .flatMap(Optional::stream)

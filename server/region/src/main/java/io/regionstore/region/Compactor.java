@@ -14,7 +14,6 @@ import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Throttle;
 import io.regionstore.storage.CompactionPlan;
-import io.regionstore.storage.row.ProvisionalRetirements;
 import io.regionstore.storage.row.RetentionVersions;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -125,7 +124,7 @@ final class Compactor {
             region.getRecord().getFilesList(),
             files.stream().map(FileReference::getFileId).collect(Collectors.toSet()),
             host.getSchema(region.getTableId()),
-            host.cluster().getClusterTimeMicros())
+            host.getStorageTimes())
         .map(
             plan -> {
               List<FileReference> remainingFiles =
@@ -173,7 +172,7 @@ final class Compactor {
                 output ->
                     commitFiles(
                         new CompactionResult(
-                            job, region, plan, output, host.getMinRangeDeleteTimeNanos()),
+                            job, region, plan, output, host.getMinOperationTimeNanos()),
                         retention))
             .thenCompose(_ -> permit)
             .whenComplete(
@@ -210,8 +209,8 @@ final class Compactor {
             () ->
                 host.regions().getRanges(region.getTableId()).getValues().stream()
                     .flatMap(hosted -> hosted.getRecord().getFilesList().stream()),
-            ProvisionalRetirements.maximizeRetirementTimes(host.getSchema(region.getTableId())),
-            host.cluster().getClusterTimes(),
+            host.getSchema(region.getTableId()),
+            host.getStorageTimes(),
             erasurePolicy.getMaxResultTimeNanos())
         .thenApply(
             output ->

@@ -7,7 +7,6 @@ import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.RangeTombstone;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.storage.CompactionPlan;
-import io.regionstore.storage.StorageSettings;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -59,7 +58,7 @@ final class ErasurePolicy {
                     record.getFilesList(),
                     overdueFiles,
                     host.getSchema(record.getTableId()),
-                    host.cluster().getClusterTimeMicros()));
+                    host.getStorageTimes()));
   }
 
   /**
@@ -105,17 +104,20 @@ final class ErasurePolicy {
     return tombstones.stream()
         .filter(
             tombstone ->
-                isOlderThan(
-                    TimeUnit.NANOSECONDS.toMicros(tombstone.getOperationTimeNanos()),
+                exceedsAge(
+                    host.cluster().getUptimeMicros()
+                        - TimeUnit.NANOSECONDS.toMicros(tombstone.getOperationTimeNanos()),
                     MAX_TOMBSTONE_AGE))
         .toList();
   }
 
   /** A part that this host does not use may be one that another region has rewritten. */
   private boolean hasOverdueDeadBytes(FileReference file) {
-    return (file.getIsPartial() && isOlderThan(file.getPartialSinceMicros(), MAX_SHARED_AGE))
+    long nowMicros = host.cluster().getClusterTimeMicros();
+    return (file.getIsPartial()
+            && exceedsAge(nowMicros - file.getPartialSinceMicros(), MAX_SHARED_AGE))
         || (file.hasPackedAtMicros()
-            && isOlderThan(file.getPackedAtMicros(), MAX_SHARED_AGE)
+            && exceedsAge(nowMicros - file.getPackedAtMicros(), MAX_SHARED_AGE)
             && !host.regions().getSharedFileUsage().isFullyLive(file));
   }
 
@@ -125,23 +127,13 @@ final class ErasurePolicy {
             || file.getErasableOperationTimeNanos() > getMaxResultTimeNanos());
   }
 
-  /**
-   * A rewrite erases the results of later operations, since they precede a step back. It erases
-   * none while clients can still retry those operations.
-   */
+  /** A rewrite erases the results of later operations, whose ids 0.3.0 took from a wrong clock. */
   long getMaxResultTimeNanos() {
-    long retryWindowNanos =
-        host.settings().get(StorageSettings.DEDUPLICATION_RETENTION).toNanos() / 2;
-    long nowNanos = TimeUnit.MICROSECONDS.toNanos(host.cluster().getClusterTimeMicros());
-    long lastStepNanos = TimeUnit.MICROSECONDS.toNanos(host.cluster().getLastStepTimeMicros());
-    return nowNanos - lastStepNanos < retryWindowNanos
-        ? Long.MAX_VALUE
-        : nowNanos + retryWindowNanos;
+    return host.getMaxOperationTimeNanos(/* discardedTimeNanos= */ 0);
   }
 
   /** A time far in the future came from a wrong clock, and must not delay a rewrite. */
-  private boolean isOlderThan(long timeMicros, Duration maxAge) {
-    return Math.abs(host.cluster().getClusterTimeMicros() - timeMicros)
-        > TimeUnit.MICROSECONDS.convert(maxAge);
+  private static boolean exceedsAge(long ageMicros, Duration maxAge) {
+    return Math.abs(ageMicros) > TimeUnit.MICROSECONDS.convert(maxAge);
   }
 }

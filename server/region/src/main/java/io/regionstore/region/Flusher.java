@@ -145,8 +145,8 @@ final class Flusher {
     boolean isMetadata = regions.getFirst().getTableId() == DataMethods.METADATA_TABLE_ID;
     return (isMetadata ? exceedsHalfOfAdmissionLimit() : freesLogSpace(regions))
             && spillSpace.acceptsOnlyAsSpill(host.engine().getUnflushedBytes())
-        ? host.engine().spill(inputs, host.cluster().getClusterTimes())
-        : host.engine().flush(inputs, host.cluster().getClusterTimes(), throttle);
+        ? host.engine().spill(inputs, host.getStorageTimes())
+        : host.engine().flush(inputs, host.getStorageTimes(), throttle);
   }
 
   /**

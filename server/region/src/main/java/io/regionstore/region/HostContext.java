@@ -2,6 +2,7 @@ package io.regionstore.region;
 
 import io.regionstore.log.WriteAheadLog;
 import io.regionstore.metadata.ClusterView;
+import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.Environment;
@@ -12,6 +13,7 @@ import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.StorageEngine;
 import io.regionstore.storage.StorageSettings;
+import io.regionstore.storage.StorageTimes;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -63,17 +65,25 @@ record HostContext(
 
   /** Returns the operation time below which deduplication records may be discarded. */
   long getMinOperationTimeNanos() {
-    return TimeUnit.MICROSECONDS.toNanos(cluster.getClusterTimeMicros())
+    return TimeUnit.MICROSECONDS.toNanos(cluster.getUptimeMicros())
         - settings.get(StorageSettings.DEDUPLICATION_RETENTION).toNanos();
   }
 
   /**
-   * As {@link #getMinOperationTimeNanos}, for range tombstones. A pending forward step discards
-   * none.
+   * Returns the highest operation time that a region admits. A client's ids are ahead after a
+   * downtime that the uptime omits. Their deduplication records would outlast their retention, and
+   * every later write would have to search them.
+   *
+   * @param discardedTimeNanos the time that the region's ids must exceed
    */
-  long getMinRangeDeleteTimeNanos() {
-    return TimeUnit.MICROSECONDS.toNanos(cluster.getClusterTimes().getEarlierTimeMicros())
-        - settings.get(StorageSettings.DEDUPLICATION_RETENTION).toNanos();
+  long getMaxOperationTimeNanos(long discardedTimeNanos) {
+    return Math.max(discardedTimeNanos, TimeUnit.MICROSECONDS.toNanos(cluster.getUptimeMicros()))
+        + settings.get(StorageSettings.DEDUPLICATION_RETENTION).toNanos();
+  }
+
+  StorageTimes getStorageTimes() {
+    ClusterTimes times = cluster.getClusterTimes();
+    return new StorageTimes(times.nowMicros(), times.erasureMicros(), cluster.getUptimeMicros());
   }
 
   /** Runs {@code task} every {@code interval} for as long as the host runs. */

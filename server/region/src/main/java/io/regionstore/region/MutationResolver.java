@@ -17,7 +17,6 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.ReadContext;
 import io.regionstore.storage.row.MutationSorter;
-import io.regionstore.storage.row.ProvisionalRetirements;
 import io.regionstore.storage.row.Retention;
 import io.regionstore.storage.row.RowMerger;
 import java.util.Objects;
@@ -68,7 +67,6 @@ final class MutationResolver {
     Set<ColumnSelector> partlyDeletedColumns = null;
     int mutationCount = 0;
     boolean setsCell = false;
-    TimestampTracker timestampTracker = region.getTimestampTracker();
     while (mutations.advance()) {
       mutationCount++;
       validateMutation(schema);
@@ -77,12 +75,8 @@ final class MutationResolver {
           && mutations.getTimestampMicros() == PackedMutations.SERVER_TIMESTAMP) {
         if (assignedTimestampMicros == PackedMutations.SERVER_TIMESTAMP) {
           assignedTimestampMicros = host.timestamps().assignTimestampMicros(schema);
-          timestampTracker.recordAssignedTimestamp(
-              assignedTimestampMicros, host.timestamps().getLastAssignmentMonotonicMicros());
         }
         mutations.setTimestampMicros(assignedTimestampMicros);
-      } else if (mutations.getType() == MutationType.SET_CELL) {
-        timestampTracker.recordExplicitTimestamp(mutations.getTimestampMicros());
       } else if (canUncoverOldVersions(schema)) {
         partlyDeletedColumns =
             Objects.requireNonNullElseGet(
@@ -121,17 +115,15 @@ final class MutationResolver {
     if (region.getStore().mayExceedRowLimit(output.getLength() - entryOffset)) {
       wasEntryCostly = true;
       seekEntry(output, entryOffset);
-      ClusterTimes times = host.cluster().getClusterTimes();
       ByteWriter wholeRow =
           region
               .getStore()
               .limitRowSize(
                   copy,
                   setsCell,
-                  selectRewriteSchema(schema, times),
-                  times,
-                  timestampTracker.computeAssignedTimestamps(
-                      times.nowMicros(), host.timestamps().getMonotonicMicros(times)),
+                  schema,
+                  host.getStorageTimes(),
+                  host.cluster().getClusterTimes().maxProtectedTimestampMicros(),
                   context);
       if (wholeRow != null) {
         replaceMutations(output, wholeRow);
@@ -246,13 +238,11 @@ final class MutationResolver {
   /**
    * Returns the mutations of {@link #copy}, with those of {@code columns} replaced by the whole new
    * content of these columns. That is needed even if they store no version beyond the limit: a
-   * memtable drops those without a log entry, so a replay can restore them. See {@link
-   * VersionCutoffs} for the exception.
+   * memtable drops those without a log entry, so a replay can restore them.
    */
   private ByteWriter rewriteColumns(
       Set<ColumnSelector> columns, Region region, TableSchema schema, ReadContext context) {
     ClusterTimes times = host.cluster().getClusterTimes();
-    long erasureMicros = times.erasureMicros();
     CellSelection selection = CellSelection.newBuilder().addAllColumns(columns).build();
     byte[] key = copy.copyKey();
     var columnMutations = new ByteWriter(0);
@@ -270,20 +260,8 @@ final class MutationResolver {
         rewritten.writeBytes(copy.getArray(), mutations.getOffset(), mutations.getLength());
       }
     }
-    ByteWriter withCutoffs =
-        new VersionCutoffs(region.getStore(), key, selection, erasureMicros, context)
-            .createCutoffDeletes(schema, columnMutations.toByteArray());
-    if (withCutoffs != null) {
-      withCutoffs.writeBytes(copy.getArray(), copy.getMutationsOffset(), copy.getMutationsLength());
-      return withCutoffs;
-    }
-    if (region
-        .getStore()
-        .hasProvisionalExpiry(
-            key, selection, selectRewriteSchema(schema, times), erasureMicros, context)) {
-      throw ClusterTimes.createPendingStepError("the delete of a time range would also erase");
-    }
-    byte[] oldCells = region.getStore().readRow(key, selection, schema, erasureMicros, context);
+    byte[] oldCells =
+        region.getStore().readRow(key, selection, schema, times.erasureMicros(), context);
     byte[] newCells = applyToColumns(oldCells, columnMutations.toByteArray(), schema, times);
     for (ColumnSelector column : columns) {
       PackedMutations.writeDeleteColumn(
@@ -304,31 +282,21 @@ final class MutationResolver {
   }
 
   /**
-   * Clocks that are behind lower the provisional retirement times of {@code schema}. A rewrite must
-   * not store the cells that this reveals, because no retired rule applies to its output.
-   */
-  private static TableSchema selectRewriteSchema(TableSchema schema, ClusterTimes times) {
-    return ClusterTimes.isStep(times.latestMicros() - times.nowMicros())
-        ? ProvisionalRetirements.maximizeRetirementTimes(schema)
-        : schema;
-  }
-
-  /**
-   * Returns the cells to store, including those that only a pending step has expired. Throws {@code
-   * UNAVAILABLE} if {@code columnMutations} would reveal one of those by lowering its version
-   * index: it can then be neither kept nor erased.
+   * Returns the cells to store, including those that only an unconfirmed step has expired. Throws
+   * {@code UNAVAILABLE} if {@code columnMutations} would reveal one of those by lowering its
+   * version index: it can then be neither kept nor erased.
    */
   private static byte[] applyToColumns(
       byte[] oldCells, byte[] columnMutations, TableSchema schema, ClusterTimes times) {
-    if (!ClusterTimes.isStep(times.nowMicros() - times.erasureMicros())
-        || !Retention.hasAgeLimit(schema)) {
-      return RowMerger.applyMutations(oldCells, columnMutations, schema, times.nowMicros());
+    byte[] visibleCells =
+        RowMerger.applyMutations(oldCells, columnMutations, schema, times.nowMicros());
+    if (!times.mayHideCells() || !Retention.hasAgeLimit(schema)) {
+      return visibleCells;
     }
     byte[] storedCells =
         RowMerger.applyMutations(oldCells, columnMutations, schema, times.erasureMicros());
-    if (new TimeRangeDeleteCheck(columnMutations, schema, times)
-        .revealsVersion(oldCells, storedCells)) {
-      throw ClusterTimes.createPendingStepError("the delete of a time range would reveal");
+    if (RowMerger.mayRevealHiddenCell(storedCells, visibleCells, schema)) {
+      throw ClusterTimes.createHiddenCellError("the delete of a time range would reveal");
     }
     return storedCells;
   }

@@ -152,7 +152,7 @@ final class RangeDeleteHandler {
     host.environment().reachFailpoint(Failpoint.RANGE_DELETE_FLUSHED);
     RegionRecord replacement =
         RangeTombstones.discardObsolete(
-            RecordTransitions.deleteRange(record, tombstone), host.getMinRangeDeleteTimeNanos());
+            RecordTransitions.deleteRange(record, tombstone), host.getMinOperationTimeNanos());
     region.getRangeLocks().lockReads(KeyRange.of(tombstone));
     return commitQueue
         .commit(List.of(region), List.of(replacement))
@@ -182,10 +182,11 @@ final class RangeDeleteHandler {
     return schema == null || schema.getPendingDrop().getIsWholeTable();
   }
 
-  private static @Nullable Rejection checkAdmission(
-      RegionRecord record, DeleteRangeRequest request) {
-    if (request.getOperationTimeNanos() <= record.getDiscardedRangeDeleteTimeNanos()) {
-      return Rejections.createStaleOperationId(record.getDiscardedRangeDeleteTimeNanos());
+  private @Nullable Rejection checkAdmission(RegionRecord record, DeleteRangeRequest request) {
+    long discardedTimeNanos = record.getDiscardedRangeDeleteTimeNanos();
+    if (request.getOperationTimeNanos() <= discardedTimeNanos
+        || request.getOperationTimeNanos() > host.getMaxOperationTimeNanos(discardedTimeNanos)) {
+      return Rejections.createStaleOperationId(discardedTimeNanos);
     }
     if (RangeTombstones.sumEncodedSizes(record.getRangeTombstonesList()) > MAX_TOMBSTONE_BYTES
         && RangeTombstones.sumEncodedSizes(RangeTombstones.listMasking(record))
@@ -209,8 +210,7 @@ final class RangeDeleteHandler {
   }
 
   private DeleteRangeResponse.Builder createResponse() {
-    return DeleteRangeResponse.newBuilder()
-        .setClusterTimeMicros(host.cluster().getClusterTimeMicros());
+    return DeleteRangeResponse.newBuilder().setUptimeMicros(host.cluster().getUptimeMicros());
   }
 
   private static KeyRange getRange(DeleteRangeRequest request) {

@@ -64,8 +64,6 @@ final class Region {
   private @Nullable RegionStore store;
 
   /** Created before the first write, when the replay is complete. Daughters share it. */
-  private @Nullable TimestampTracker timestampTracker;
-
   private long skippedRowCountOffset;
 
   private Job lastFlush = Job.createEnded();
@@ -109,7 +107,6 @@ final class Region {
     }
     daughter.activeFirstLsn = activeFirstLsn;
     daughter.activeRowBytes = engine.estimateRowBytes(activeMemtable, daughter.range);
-    daughter.timestampTracker = timestampTracker;
     daughter.lastFlush = lastFlush;
     daughter.lastCompaction = lastCompaction;
     daughter.markOnline();
@@ -211,13 +208,6 @@ final class Region {
               range, getMemtables(), record.getFilesList(), record.getRangeTombstonesList());
     }
     return store;
-  }
-
-  TimestampTracker getTimestampTracker() {
-    if (timestampTracker == null) {
-      timestampTracker = new TimestampTracker(getStore().computeMaxTimestampMicros());
-    }
-    return timestampTracker;
   }
 
   /** Returns whether the region serves, and may start a transition. */

@@ -68,7 +68,7 @@ final class RowUpdates {
     if (!isMatched
         && !check.getMutationsIfFalse().isEmpty()
         && reader.hasCellAfterCorrection(selection, isMatch)) {
-      throw ClusterTimes.createPendingStepError("the condition depends on");
+      throw ClusterTimes.createHiddenCellError("the condition depends on");
     }
     byte[] chosen =
         (isMatched ? check.getMutationsIfTrue() : check.getMutationsIfFalse()).toByteArray();
@@ -100,7 +100,7 @@ final class RowUpdates {
                 selectColumn(cell.getFamilyId(), ByteString.copyFrom(cell.copyQualifier())));
     if (!newestCells.keySet().containsAll(selection.getColumnsList())
         && reader.hasCellAfterCorrection(selection.build(), isHiddenByStep)) {
-      throw ClusterTimes.createPendingStepError("the increment or append would overwrite");
+      throw ClusterTimes.createHiddenCellError("the increment or append would overwrite");
     }
     long timestampMicros = assignTimestampMicros.getAsLong();
     for (ModifyRule rule : rules) {

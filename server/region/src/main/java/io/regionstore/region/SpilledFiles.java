@@ -81,7 +81,7 @@ final class SpilledFiles {
             .map(region -> flusher.createInput(region, List.of(getMemtable.apply(region))))
             .toList();
     return host.engine()
-        .spill(inputs, host.cluster().getClusterTimes())
+        .spill(inputs, host.getStorageTimes())
         .thenAccept(
             outputs -> {
               for (int index = 0; index < batch.size(); index++) {

@@ -31,7 +31,6 @@ final class TimestampSource {
 
   private final ClusterView cluster;
   private final Map<Long, Sequence> sequencesByTableId = new HashMap<>();
-  private long lastAssignmentMonotonicMicros;
 
   TimestampSource(ClusterView cluster) {
     this.cluster = cluster;
@@ -46,8 +45,8 @@ final class TimestampSource {
     if (exceedsLagLimit(schema, lagMicros)) {
       throw new StoreException(
           ErrorCode.UNAVAILABLE,
-          "table '%s' has an age limit, so no timestamp is assigned until the hosts confirm cluster time: correct their clocks, and start the processes that are down or declare them lost"
-              .formatted(schema.getName()));
+          "table '%s' has an age limit, so no timestamp is assigned until the hosts confirm cluster time: start the processes that are down or declare them lost; if none is, %s"
+              .formatted(schema.getName(), ClusterTimes.CONFIRMATION_ADVICE));
     }
     Sequence sequence = getSequence(schema.getTableId());
     long lastMicros = sequence.lastTimestampMicros;
@@ -57,13 +56,12 @@ final class TimestampSource {
           "table '%s' has no timestamp left to assign after timestamp=%d: use explicit timestamps"
               .formatted(schema.getName(), lastMicros));
     }
-    // A pending step back would make the cell expire early once the clocks are corrected.
+    // An unconfirmed step back would make the cell expire early once the clocks are corrected.
     ClusterTimes times = cluster.getClusterTimes();
-    lastAssignmentMonotonicMicros = getMonotonicMicros(times);
     long nowMicros =
-        exceedsLagLimit(schema, times.latestMicros() - times.getLaterTimeMicros())
+        exceedsLagLimit(schema, times.latestMicros() - times.trustedMicros())
             ? times.latestMicros()
-            : times.getLaterTimeMicros();
+            : times.trustedMicros();
     long clockMicros = nowMicros - getExcessMicros(schema, nowMicros);
     // Writes in different milliseconds are different versions, also while the sequence is ahead.
     long incrementMicros =
@@ -80,18 +78,6 @@ final class TimestampSource {
    */
   static long getExcessMicros(TableSchema schema, long timestampMicros) {
     return schema.getHasMillisecondTimestamps() ? timestampMicros % 1000 : 0;
-  }
-
-  /** Returns the monotonic clock at the last {@link #assignTimestampMicros}. */
-  long getLastAssignmentMonotonicMicros() {
-    return lastAssignmentMonotonicMicros;
-  }
-
-  /**
-   * Returns the monotonic clock reading behind {@code times}, which must be of the current task.
-   */
-  long getMonotonicMicros(ClusterTimes times) {
-    return times.nowMicros() - cluster.getTimeOffsetMicros();
   }
 
   long getLastTimestampMicros(long tableId) {

@@ -96,7 +96,7 @@ final class UpdateHandler {
   }
 
   private UpdateResponse.Builder createResponse() {
-    return UpdateResponse.newBuilder().setClusterTimeMicros(host.cluster().getClusterTimeMicros());
+    return UpdateResponse.newBuilder().setUptimeMicros(host.cluster().getUptimeMicros());
   }
 
   /** Returns null if the attempt is to be repeated. */
@@ -170,13 +170,7 @@ final class UpdateHandler {
     RowUpdates.Effect effect =
         RowUpdates.evaluate(
             request,
-            new UpdateReader(
-                region.getStore(),
-                request.getKey(),
-                schema,
-                times,
-                host.cluster().getStepHistory(),
-                context),
+            new UpdateReader(region.getStore(), request.getKey(), schema, times, context),
             () -> host.timestamps().assignTimestampMicros(schema));
     int entryBytes = key.length + effect.result().length + effect.mutations().length + 32;
     applier.admitEntry(entryBytes, context);

@@ -31,6 +31,7 @@ final class WriteAdmission {
   private final long maxMemtableBytes;
   private final long maxLogBytes;
   private final int maxFileCount;
+  private long maxOperationTimeNanos;
 
   WriteAdmission(HostContext host, SpillSpace spillSpace) {
     this.host = host;
@@ -123,7 +124,9 @@ final class WriteAdmission {
   /** Returns why {@code region} does not take the given operation, or null. */
   @Nullable Rejection checkRegion(Region region, long clientId, long operationTimeNanos) {
     long discardedTimeNanos = region.getRecord().getDiscardedOperationTimeNanos();
-    if (operationTimeNanos <= discardedTimeNanos && clientId != RowEntryCursor.NO_CLIENT_ID) {
+    if (clientId != RowEntryCursor.NO_CLIENT_ID
+        && (operationTimeNanos <= discardedTimeNanos
+            || isAhead(operationTimeNanos, discardedTimeNanos))) {
       return Rejections.createStaleOperationId(discardedTimeNanos);
     }
     if (region.getRecord().getFilesCount() > maxFileCount
@@ -131,6 +134,15 @@ final class WriteAdmission {
       return Rejections.createOverloaded(OverloadCause.FILE_COUNT);
     }
     return null;
+  }
+
+  /** Reads the clock only if {@code operationTimeNanos} exceeds the cached bound. */
+  private boolean isAhead(long operationTimeNanos, long discardedTimeNanos) {
+    if (operationTimeNanos <= maxOperationTimeNanos) {
+      return false;
+    }
+    maxOperationTimeNanos = host.getMaxOperationTimeNanos(/* discardedTimeNanos= */ 0);
+    return operationTimeNanos > host.getMaxOperationTimeNanos(discardedTimeNanos);
   }
 
   boolean isNearFileLimit(Region region) {

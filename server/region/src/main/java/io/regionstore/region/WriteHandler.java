@@ -194,7 +194,7 @@ final class WriteHandler {
   private WriteResponse createResponse(List<Rejection> rejections) {
     return WriteResponse.newBuilder()
         .addAllRejections(rejections)
-        .setClusterTimeMicros(host.cluster().getClusterTimeMicros())
+        .setUptimeMicros(host.cluster().getUptimeMicros())
         .build();
   }
 

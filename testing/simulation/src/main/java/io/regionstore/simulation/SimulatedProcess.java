@@ -2,6 +2,7 @@ package io.regionstore.simulation;
 
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.rpc.Address;
+import io.regionstore.runtime.BootClockReading;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Failpoint;
@@ -52,7 +53,7 @@ public final class SimulatedProcess {
   private long diskLatencyNanos = DEFAULT_POOL_LATENCY.toNanos();
   private long backgroundLatencyNanos = DEFAULT_POOL_LATENCY.toNanos();
   private long nanosPerClockRead;
-  private long suspendedNanos;
+  private SimulatedBootClock bootClock;
   private double loopBusyShare;
   private double loopCpuShare;
   private long cpuNanos;
@@ -68,6 +69,7 @@ public final class SimulatedProcess {
       Settings settings,
       RandomGenerator random) {
     this.simulation = simulation;
+    bootClock = new SimulatedBootClock(simulation);
     lastIdleUpdateNanos = simulation.getNowNanos();
     this.transport = new SimulatedTransport(simulation, this);
     this.context =
@@ -145,9 +147,9 @@ public final class SimulatedProcess {
     clockOffset = offset;
   }
 
-  /** Advances the uptime and not the monotonic clock, as a suspend of the machine does. */
-  public void advanceUptime(Duration duration) {
-    suspendedNanos += duration.toNanos();
+  /** Runs the process on a machine that may have booted earlier. */
+  public void setBootClock(SimulatedBootClock bootClock) {
+    this.bootClock = bootClock;
   }
 
   /** Sets the least delay of a task on the disk executor. */
@@ -311,8 +313,8 @@ public final class SimulatedProcess {
     }
 
     @Override
-    public long getUptimeMicros() {
-      return (getMonotonicNanos() + suspendedNanos) / 1_000;
+    public BootClockReading readBootClock() {
+      return bootClock.read();
     }
 
     @Override

@@ -16,6 +16,7 @@ final class CheckCommand extends ClientCommand {
   record Report(
       boolean ok,
       List<String> violations,
+      List<String> warnings,
       @Nullable Integer splitsInTransition,
       @Nullable Integer underReplicatedFiles,
       @Nullable Integer garbageFiles,
@@ -28,6 +29,7 @@ final class CheckCommand extends ClientCommand {
         new Report(
             result.isOk(),
             result.violations(),
+            result.warnings(),
             findKnownCount(result.splitsInTransition()),
             findKnownCount(result.underReplicatedFiles()),
             findKnownCount(result.garbageFiles()),

@@ -54,6 +54,7 @@ public final class Main {
           SnapshotCommands.class,
           BackupCommands.class,
           NodeCommands.class,
+          ClockCommands.class,
           CheckCommand.class,
           SecurityCommands.class,
           BenchCommand.class,

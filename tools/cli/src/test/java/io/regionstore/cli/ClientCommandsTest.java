@@ -338,9 +338,17 @@ class ClientCommandsTest {
                 assertThat(run("check --format json"))
                     .isEqualToIgnoringNewLines(
                         """
-                        {"ok":true,"violations":[],"splits_in_transition":0,
+                        {"ok":true,"violations":[],"warnings":[],"splits_in_transition":0,
                         "under_replicated_files":0,"garbage_files":0,"pending_files":[]}
                         """));
+  }
+
+  @Test
+  void showsAndConfirmsClusterTime() {
+    assertThat(cluster.queryField("clock status", "has_majority")).containsExactly("true");
+    cluster.execute("clock confirm").expectError(2, "--yes is required");
+
+    assertThat(cluster.queryField("clock confirm --yes", "confirmed")).containsExactly("true");
   }
 
   @Test

@@ -123,7 +123,7 @@ public final class FlushJob {
             CellFilter.forVersionLimits(inputs.get(index).schema()),
             /* keepsDeletes= */ true,
             minOperationTimeNanos,
-            /* minResultTimeNanos= */ minOperationTimeNanos,
+
             /* maxResultTimeNanos= */ Long.MAX_VALUE,
             FileHistory.ofFlush(nowMicros));
     return new MergeJob(resources, input, 0);

@@ -26,7 +26,6 @@ import io.regionstore.storage.row.CellFilter;
 import io.regionstore.storage.row.DeduplicationKeys;
 import io.regionstore.storage.row.DeltaMerger;
 import io.regionstore.storage.row.KeyBounds;
-import io.regionstore.storage.row.ProvisionalRetirements;
 import io.regionstore.storage.row.Slice;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -103,8 +102,7 @@ public final class MergeJob {
    * @param deduplicationRecords opens the cursors again for each output file
    * @param bounds the keys whose deduplication records belong to the output
    * @param minOperationTimeNanos older deduplication records are discarded
-   * @param minResultTimeNanos older deduplication records that hold cells get an empty result
-   * @param maxResultTimeNanos so do the later ones
+   * @param maxResultTimeNanos later deduplication records that hold cells get an empty result
    */
   public record Input(
       List<SourceCursor> rows,
@@ -113,14 +111,12 @@ public final class MergeJob {
       CellFilter filter,
       boolean keepsDeletes,
       long minOperationTimeNanos,
-      long minResultTimeNanos,
       long maxResultTimeNanos,
       FileHistory history) {}
 
   private final Resources resources;
   private final Input input;
   private final MergingCursor rows;
-  private final @Nullable ProvisionalRetirements provisionalRetirements;
   private final DeltaMerger merger = new DeltaMerger();
   private ByteWriter deltaBuffer = new ByteWriter(0);
   private final Slice value = new Slice();
@@ -143,8 +139,6 @@ public final class MergeJob {
   public MergeJob(Resources resources, Input input, long discardedOperationTimeNanos) {
     this.resources = resources;
     this.input = input;
-    this.provisionalRetirements =
-        ProvisionalRetirements.findForRewrite(input.filter()).orElse(null);
     this.maxInlineBytes = ExternalValue.getMaxInlineBytes(resources.blockBytes());
     this.rows = new MergingCursor(input.rows(), /* isReverse= */ false);
     this.discardedOperationTimeNanos = discardedOperationTimeNanos;
@@ -349,8 +343,6 @@ public final class MergeJob {
       deltaBuffer.truncate(0);
       if (input.keepsDeletes()) {
         merger.writeDelta(deltaBuffer, input.filter());
-      } else if (provisionalRetirements != null) {
-        provisionalRetirements.writeOldestDelta(merger, deltaBuffer);
       } else {
         merger.writeOldestDelta(deltaBuffer, input.filter());
       }
@@ -399,8 +391,7 @@ public final class MergeJob {
         return;
       }
       deduplicationRecords.emitValues(recordedResult);
-      if ((operationTimeNanos < input.minResultTimeNanos()
-              || operationTimeNanos > input.maxResultTimeNanos())
+      if (operationTimeNanos > input.maxResultTimeNanos()
           && (recordedResult.isExternal
               || DeduplicationKeys.hasResultCells(recordedResult.value))) {
         writer.addDeduplicationRecord(deduplicationKey, new Slice());

@@ -19,9 +19,7 @@ import io.regionstore.storage.row.Bytes;
 import io.regionstore.storage.row.CellFilter;
 import io.regionstore.storage.row.DeltaMerger;
 import io.regionstore.storage.row.KeyBounds;
-import io.regionstore.storage.row.ProvisionalRetirements;
 import io.regionstore.storage.row.Slice;
-import java.util.Optional;
 
 /** Executes row reads and scan pages. It owns their buffers, and is confined to the event loop. */
 public final class RowReader {
@@ -101,21 +99,6 @@ public final class RowReader {
     } finally {
       releaseLargeRow();
     }
-  }
-
-  /**
-   * Returns whether {@link ProvisionalRetirements} protect a column of {@code filter} from writes.
-   */
-  public boolean hasProvisionalExpiry(
-      SourceSet sources, byte[] key, CellFilter filter, RequestContext context) {
-    Optional<ProvisionalRetirements> retirements = ProvisionalRetirements.findForWrite(filter);
-    if (retirements.isEmpty()) {
-      return false;
-    }
-    loadRow(sources, key, filter, context);
-    boolean isAffected = retirements.get().affectsRow(merger);
-    releaseLargeRow();
-    return isAffected;
   }
 
   private void loadRow(SourceSet sources, byte[] key, CellFilter filter, RequestContext context) {

@@ -26,7 +26,7 @@ public record Retention(TableSchema schema, long nowMicros, boolean appliesVersi
     return schema.getFamiliesList().stream().anyMatch(family -> hasAgeLimit(family.getRetention()));
   }
 
-  private static boolean hasAgeLimit(RetentionRule rule) {
+  public static boolean hasAgeLimit(RetentionRule rule) {
     return rule.hasMaxAgeMicros()
         || (rule.hasAnyOf() ? rule.getAnyOf() : rule.getAllOf())
             .getRulesList().stream().anyMatch(Retention::hasAgeLimit);

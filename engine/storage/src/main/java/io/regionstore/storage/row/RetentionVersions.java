@@ -159,12 +159,6 @@ public final class RetentionVersions {
     return index;
   }
 
-  static boolean hasRetiredVersion(DeltaMerger row, CellFilter filter) {
-    return row.getDeltaCount() > 0
-        && row.getRetentionVersion(row.getDeltaCount() - 1)
-            < getCurrent(filter.retention().schema());
-  }
-
   /**
    * Merges each retention version of {@code row} by itself, because the versions that a retired
    * rule counts may lie in older sources. The present version limits skip earlier retention

@@ -5,6 +5,7 @@ import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.MutationCursor;
 import io.regionstore.protocol.MutationType;
+import io.regionstore.protocol.RetentionRule;
 import io.regionstore.protocol.TableSchema;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -60,6 +61,42 @@ public final class RowMerger {
       cells = applyBatch(cells, Slice.wrap(batches.get(index)), filter);
     }
     return cells;
+  }
+
+  /**
+   * Returns whether one of {@code storedCells} that {@code visibleCells} lacks has a lifetime that
+   * depends on its version number. A delete of newer versions may have extended that lifetime.
+   */
+  public static boolean mayRevealHiddenCell(
+      byte[] storedCells, byte[] visibleCells, TableSchema schema) {
+    var retention = new Retention(schema, /* nowMicros= */ 0);
+    var visible = new VersionCursor(Slice.wrap(visibleCells));
+    boolean hasVisibleCell = visible.advance();
+    for (var stored = new VersionCursor(Slice.wrap(storedCells)); stored.advance(); ) {
+      RetentionRule rule = retention.findRule(stored.cell.getFamilyId());
+      if (hasVisibleCell
+          && Column.compareColumns(stored.cell, visible.cell) == 0
+          && stored.cell.getTimestampMicros() == visible.cell.getTimestampMicros()) {
+        hasVisibleCell = visible.advance();
+      } else if (rule != null
+          && isWithinIntersection(rule, stored.getNewerVersionCount(), /* isOperand= */ false)) {
+        return true;
+      }
+    }
+    return hasVisibleCell;
+  }
+
+  /** {@code isOperand} is true if {@code rule} is part of an intersection. */
+  private static boolean isWithinIntersection(
+      RetentionRule rule, int newerVersionCount, boolean isOperand) {
+    return rule.hasMaxVersions()
+        ? isOperand && Integer.compareUnsigned(newerVersionCount, rule.getMaxVersions()) < 0
+        : (rule.hasAnyOf() ? rule.getAnyOf() : rule.getAllOf())
+            .getRulesList().stream()
+                .anyMatch(
+                    operand ->
+                        isWithinIntersection(
+                            operand, newerVersionCount, isOperand || rule.hasAllOf()));
   }
 
   /** Returns whether the newest version of a column has expired, if it has the given timestamp. */

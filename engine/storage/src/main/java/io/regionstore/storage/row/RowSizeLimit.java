@@ -4,22 +4,19 @@ import io.regionstore.protocol.ByteText;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.MutationCursor;
-import io.regionstore.protocol.MutationType;
 import io.regionstore.protocol.PackedMutations;
-import io.regionstore.protocol.RetentionRule;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.StoreException;
-import io.regionstore.storage.AssignedTimestamps;
 import io.regionstore.storage.RegionStore;
 import io.regionstore.storage.StorageSettings;
+import io.regionstore.storage.StorageTimes;
 import io.regionstore.storage.read.LargeRowPacer;
 import io.regionstore.storage.read.RequestContext;
 import io.regionstore.storage.read.SourceSet;
 import io.regionstore.storage.read.StoredValues;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,8 +52,8 @@ public final class RowSizeLimit {
       boolean setsCell,
       SourceSet sources,
       TableSchema schema,
-      ClusterTimes times,
-      AssignedTimestamps assignedTimestamps,
+      StorageTimes times,
+      long maxProtectedTimestampMicros,
       RequestContext context) {
     var mutations = new Slice();
     mutations.set(entry.getArray(), entry.getMutationsOffset(), entry.getMutationsLength());
@@ -70,19 +67,20 @@ public final class RowSizeLimit {
     Retention.checkNoPendingRelaxation(schema);
     ByteWriter replacement =
         mergeRow(row, sources, CellFilter.forRewrite(schema, times.erasureMicros()), context);
-    if (replacement != null && isExceededBy(replacement.getLength())) {
-      replacement = removeExpiredCells(replacement, schema, assignedTimestamps);
+    if (isExceededBy(replacement.getLength())) {
+      replacement =
+          removeExpiredCells(
+              replacement, new Retention(schema, times.readMicros()), maxProtectedTimestampMicros);
     }
-    if (replacement != null && !isExceededBy(replacement.getLength())) {
+    if (!isExceededBy(replacement.getLength())) {
       return storedBytes - replacement.getLength() >= slackBytes ? replacement : null;
     }
     if (!setsCell) {
-      return null; // The row was written under a higher limit, or cannot be rewritten yet.
+      return null; // The row was written under a higher limit.
     }
-    if (replacement == null
-        || (Retention.hasAgeLimit(schema)
-            && !isExceededBy(measureLiveBytes(replacement, schema, times)))) {
-      throw ClusterTimes.createPendingStepError(
+    if (Retention.hasAgeLimit(schema)
+        && !isExceededBy(measureLiveBytes(replacement, schema, times))) {
+      throw ClusterTimes.createHiddenCellError(
           "row '%s' would exceed %s with"
               .formatted(ByteText.format(entry.copyKey()), StorageSettings.MAX_ROW_SIZE.key()));
     }
@@ -96,34 +94,24 @@ public final class RowSizeLimit {
                 maxRowBytes));
   }
 
-  /** Returns {@code wholeRow} without its expired cells that have {@code assignedTimestamps}. */
+  /**
+   * Returns {@code wholeRow} without its expired cells above {@code maxProtectedTimestampMicros}.
+   */
   private static ByteWriter removeExpiredCells(
-      ByteWriter wholeRow, TableSchema schema, AssignedTimestamps assignedTimestamps) {
-    if (!Retention.hasAgeLimit(schema)) {
+      ByteWriter wholeRow, Retention retention, long maxProtectedTimestampMicros) {
+    if (!Retention.hasAgeLimit(retention.schema())) {
       return wholeRow;
     }
-    var retention = new Retention(schema, assignedTimestamps.timeMicros());
     var output = new ByteWriter(wholeRow.getLength());
     RetentionVersions.rewriteDeltas(
         Slice.wrap(wholeRow),
         output,
         delta -> {
-          var cell = new MutationCursor();
-          var previous = new MutationCursor();
-          delta.resetCursor(cell);
-          delta.resetCursor(previous);
-          cell.advance();
           PackedMutations.writeDeleteRow(output);
-          int newerVersionCount = 0;
-          while (cell.advance() && previous.advance()) {
-            boolean isSameColumn =
-                previous.getType() == MutationType.SET_CELL
-                    && Column.compareColumns(previous, cell) == 0;
-            newerVersionCount = isSameColumn ? newerVersionCount + 1 : 0;
-            RetentionRule rule = retention.findRule(cell.getFamilyId());
-            if (rule == null
-                || cell.getTimestampMicros() <= assignedTimestamps.maxOtherTimestampMicros()
-                || !retention.isExpired(rule, newerVersionCount, cell.getTimestampMicros())) {
+          for (var versions = new VersionCursor(delta); versions.advance(); ) {
+            MutationCursor cell = versions.cell;
+            if (cell.getTimestampMicros() <= maxProtectedTimestampMicros
+                || !versions.isExpired(retention)) {
               output.writeBytes(delta.getArray(), cell.getOffset(), cell.getLength());
             }
           }
@@ -132,31 +120,20 @@ public final class RowSizeLimit {
   }
 
   private static int measureLiveBytes(
-      ByteWriter storedRow, TableSchema schema, ClusterTimes times) {
+      ByteWriter storedRow, TableSchema schema, StorageTimes times) {
     var merger = new DeltaMerger();
     merger.addOlderValue(Slice.wrap(storedRow), null);
-    return merger.mergeToDelta(CellFilter.forRewrite(schema, times.nowMicros())).getLength();
+    return merger.mergeToDelta(CellFilter.forRewrite(schema, times.readMicros())).getLength();
   }
 
-  /**
-   * Returns a row delete, followed by the cells that remain of {@code row}, or null if those depend
-   * on {@link ProvisionalRetirements}.
-   */
-  private @Nullable ByteWriter mergeRow(
+  /** Returns a row delete, followed by the cells that remain of {@code row}. */
+  private ByteWriter mergeRow(
       StoredValues row, SourceSet sources, CellFilter filter, RequestContext context) {
     context.announceLongStep();
     // A write cannot wait for each pause, because its batch would then merge its rejected rows
     // again.
     pacer.rejectDuringPause();
     var merger = new DeltaMerger();
-    Optional<ProvisionalRetirements> retirements = ProvisionalRetirements.findForWrite(filter);
-    if (retirements.isPresent()) {
-      row.loadInto(merger, sources.loader(), context);
-      if (retirements.get().affectsRow(merger)) {
-        pacer.startPause(row.getSizeBytes());
-        return null;
-      }
-    }
     row.omitUnusedValues(merger, filter);
     row.loadInto(merger, sources.loader(), context);
     if (merger.isNewerThanSchema(filter)) {

@@ -12,6 +12,7 @@ import io.regionstore.launcher.Role;
 import io.regionstore.launcher.ServerConfiguration;
 import io.regionstore.launcher.ServerProcess;
 import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.BootClockReading;
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.EventLoop;
@@ -114,8 +115,8 @@ public final class FaultyServer implements ProcessHooks {
       }
 
       @Override
-      public long getUptimeMicros() {
-        return environment.getUptimeMicros();
+      public BootClockReading readBootClock() {
+        return environment.readBootClock();
       }
 
       @Override

@@ -126,7 +126,12 @@ class ErasureTest {
     script.simulation.runFor(ERASURE_DEADLINE);
     assertThat(listFilesWithValue()).isNotEmpty();
 
-    script.cluster.getNodes().forEach(node -> node.setClockOffset(Duration.ofDays(1)));
+    // The day passes as a proved downtime of the master.
+    script.cluster.getActiveMaster().getProcess().kill();
+    for (Node node : script.cluster.getNodes()) {
+      node.setClockOffset(Duration.ofDays(1));
+      node.getBootClock().addSuspend(Duration.ofDays(1));
+    }
     script.simulation.runFor(Duration.ofMinutes(1));
 
     assertThat(listFilesWithValue()).isEmpty();

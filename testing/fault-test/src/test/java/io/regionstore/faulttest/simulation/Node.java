@@ -15,6 +15,7 @@ import io.regionstore.runtime.MetricSink;
 import io.regionstore.runtime.Service;
 import io.regionstore.runtime.Setting;
 import io.regionstore.runtime.Settings;
+import io.regionstore.simulation.SimulatedBootClock;
 import io.regionstore.simulation.SimulatedDisk;
 import io.regionstore.simulation.SimulatedProcess;
 import io.regionstore.simulation.Simulation;
@@ -39,6 +40,7 @@ final class Node {
   private final SimulatedDisk disk;
   private SimulatedProcess process;
   private Service service;
+  private SimulatedBootClock bootClock;
   private Duration clockOffset = Duration.ZERO;
 
   Node(Simulation simulation, Role role, int index, Settings settings) {
@@ -46,6 +48,7 @@ final class Node {
     this.role = role;
     this.name = role.name().toLowerCase(Locale.ROOT).replace('_', '-') + "-" + index;
     this.settings = settings;
+    this.bootClock = new SimulatedBootClock(simulation);
     this.disk = new SimulatedDisk(simulation.getRandom());
   }
 
@@ -76,6 +79,10 @@ final class Node {
     return disk;
   }
 
+  SimulatedBootClock getBootClock() {
+    return bootClock;
+  }
+
   /** Changes a setting of this node's later processes. */
   void overrideSetting(Setting<?> setting, String value) {
     settings = settings.withValue(setting, value);
@@ -88,6 +95,7 @@ final class Node {
     }
     process = simulation.startProcess(name, settings);
     process.setClockOffset(clockOffset);
+    process.setBootClock(bootClock);
     ProcessContext context = process.getContext();
     Service newService =
         switch (role) {
@@ -118,10 +126,11 @@ final class Node {
             () -> failRunOnFailure(stoppingService.stop().thenRun(stoppingProcess::kill), "stop"));
   }
 
-  /** Kills the process and loses the disk's unsynced writes. */
+  /** Kills the process, and loses the boot clock and the disk's unsynced writes. */
   void losePower() {
     process.kill();
     disk.losePower();
+    bootClock = new SimulatedBootClock(simulation);
   }
 
   /** Returns the present value of a gauge without labels, or 0 if the process reports none. */

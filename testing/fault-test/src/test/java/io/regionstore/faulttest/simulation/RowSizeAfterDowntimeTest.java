@@ -12,12 +12,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** A row exceeds its size limit only with cells that are expired while a downtime is pending. */
+/**
+ * A row exceeds its size limit only with cells that are expired while a downtime is unconfirmed.
+ */
 class RowSizeAfterDowntimeTest {
   private static final Duration MAX_AGE = Duration.ofSeconds(100);
   private static final Duration STEP = Duration.ofMinutes(5);
@@ -40,7 +41,7 @@ class RowSizeAfterDowntimeTest {
           Map.of("storage.max-row-size", "1MiB"));
 
   @ParameterizedTest
-  @EnumSource(names = {"NONE", "FLUSH", "SPLIT", "MASTER_FAILOVER"})
+  @EnumSource
   void excludesExpiredCellWithAssignedTimestamp(Transition transition) {
     script.put("row", "earlier");
     restartWithStep();
@@ -96,11 +97,14 @@ class RowSizeAfterDowntimeTest {
 
   /** The step is a downtime. The cluster observes the same as if it were a clock error. */
   @Test
-  @Tag("expected-failure")
-  void excludesExpiredCellWithExplicitTimestamp() {
+  void excludesExpiredCellWithExplicitTimestampAfterConfirmation() {
     putHiddenCellWithExplicitTimestamp();
-
     assertRejected(putOtherColumn());
+
+    script.await(script.admin.confirmClock());
+
+    script.await(putOtherColumn());
+    assertThat(script.readVersions("row")).containsExactly(LARGE_VALUE);
   }
 
   private void putHiddenCellWithExplicitTimestamp() {
@@ -144,7 +148,7 @@ class RowSizeAfterDowntimeTest {
 
   private void assertRejected(CompletableFuture<Void> put) {
     assertThat(script.simulation.awaitFailure(put, Duration.ofMinutes(1)))
-        .hasMessageContaining("recent step of cluster time");
+        .hasMessageContaining("regionstore clock confirm");
   }
 
   private void restartWithStep() {

@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -137,7 +136,6 @@ class StoredDataTest {
   }
 
   @Test
-  @Tag("expected-failure")
   void restartsExpiredCounterAfterUpgradeWithoutStoredTimeAndRuleChange() throws IOException {
     ScriptedCluster script = upgradeAndCreateExpiringTable("/stored-data/format-1.zip");
     AsyncTable table = script.createClient().getAsyncTable("expiring");
@@ -145,15 +143,14 @@ class StoredDataTest {
     script.await(
         table.mutate(
             RowMutation.create("row").setCell(FAMILY, "q", preUpgradeMicros, "\0".repeat(8))));
-    script.await(
-        script.admin.alterTable(
-            "expiring", List.of(new TableChange.SetRetention(FAMILY, Retention.KEEP_ALL))));
-    script.simulation.runFor(Duration.ofMinutes(2));
+    List<TableChange> relaxation =
+        List.of(new TableChange.SetRetention(FAMILY, Retention.KEEP_ALL));
+    script.assertRejected(script.admin.alterTable("expiring", relaxation), "clock confirm");
 
-    CompletableFuture<Long> increment = table.increment("row", FAMILY, "q", 1);
+    script.await(script.admin.confirmClock());
+    script.await(script.admin.alterTable("expiring", relaxation));
 
-    assertThat(script.simulation.awaitFailure(increment, Duration.ofMinutes(3)))
-        .hasMessageContaining("recent step of cluster time");
+    assertThat(script.await(table.increment("row", FAMILY, "q", 1))).isEqualTo(1);
   }
 
   /** Returns the outcome of a put that exceeds the row size limit only with expired cells. */

@@ -21,21 +21,19 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Compares time-range deletes with a model while the time of a rule change is provisional. The
- * clocks restart ahead, and are then corrected to a time that the cluster could not predict.
+ * Compares time-range deletes with a model while a downtime is unconfirmed. The clocks restart
+ * ahead, and are then corrected to a time that the cluster could not predict.
  */
-class ProvisionalDeleteTest {
+class UnconfirmedDeleteTest {
   private static final long HOUR_MICROS = 3_600_000_000L;
   private static final int STEP_HOURS = 10;
   private static final int ROW_COUNT = 60;
+  private static final Retention AGE_LIMIT =
+      Retention.keepFor(Duration.ofHours(STEP_HOURS).plusMinutes(30));
   private static final byte[] QUALIFIER = {'q'};
 
   private final ScriptedCluster script =
-      new ScriptedCluster(
-          1,
-          TableDefinition.create(TABLE)
-              .withFamily(FAMILY, Retention.keepFor(Duration.ofHours(STEP_HOURS).plusMinutes(30))),
-          Map.of());
+      new ScriptedCluster(1, TableDefinition.create(TABLE).withFamily(FAMILY, AGE_LIMIT), Map.of());
 
   /** The visible versions of each row. Version n has the timestamp n hours before the restart. */
   private final List<TreeSet<Integer>> expectedRows = new ArrayList<>();
@@ -44,7 +42,7 @@ class ProvisionalDeleteTest {
 
   @ParameterizedTest
   @CsvSource({"1, 0", "1, 5", "1, 10", "2, 3", "3, 0", "3, 5", "3, 10", "6, 7"})
-  void deletesMatchModelAtTrueTimeOfRuleChange(int maxVersions, int downtimeHours) {
+  void deletesMatchModelAtTrueTime(int maxVersions, int downtimeHours) {
     var random = new SplittableRandom(maxVersions * 100L + downtimeHours);
     script.put("clock", "value");
     startMicros =
@@ -136,7 +134,9 @@ class ProvisionalDeleteTest {
   }
 
   private void setMaxVersions(int maxVersions) {
-    var change = new TableChange.SetRetention(FAMILY, Retention.keepVersions(maxVersions));
+    var change =
+        new TableChange.SetRetention(
+            FAMILY, Retention.expireOnAny(Retention.keepVersions(maxVersions), AGE_LIMIT));
     script.await(script.admin.alterTable(TABLE, List.of(change)));
   }
 
