@@ -1,0 +1,123 @@
+package io.regionstore.kafka;
+
+import static org.apache.kafka.common.config.ConfigDef.NO_DEFAULT_VALUE;
+
+import io.regionstore.client.ClientOptions;
+import io.regionstore.rpc.Credential;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigDef.Importance;
+import org.apache.kafka.common.config.ConfigDef.NonEmptyString;
+import org.apache.kafka.common.config.ConfigDef.NonNullValidator;
+import org.apache.kafka.common.config.ConfigDef.Range;
+import org.apache.kafka.common.config.ConfigDef.ValidString;
+import org.jspecify.annotations.Nullable;
+
+/** The properties of one connector. */
+final class SinkConfig extends AbstractConfig {
+  static final String SEEDS = "regionstore.seeds";
+  static final String CREDENTIAL = "regionstore.credential";
+  static final String TABLE = "regionstore.table";
+  static final String FAMILY = "regionstore.family";
+  static final String KEY_FIELDS = "regionstore.key.fields";
+  static final String COLUMNS = "regionstore.columns";
+  static final String TIMESTAMP_FIELD = "regionstore.timestamp.field";
+  static final String TIMESTAMP_UNIT = "regionstore.timestamp.unit";
+  static final String BUFFER_BYTES = "regionstore.buffer.bytes";
+  static final String OPERATION_TIMEOUT = "regionstore.operation.timeout.ms";
+
+  SinkConfig(Map<String, String> properties) {
+    super(createDefinition(), properties, /* doLog= */ false);
+  }
+
+  static ConfigDef createDefinition() {
+    var nonEmpty = new NonEmptyString();
+    var nonNull = new NonNullValidator();
+    return new ConfigDef()
+        .define(
+            SEEDS,
+            ConfigDef.Type.STRING,
+            NO_DEFAULT_VALUE,
+            nonEmpty,
+            Importance.HIGH,
+            "Masters or region servers, as HOST:PORT,...")
+        .define(
+            CREDENTIAL,
+            ConfigDef.Type.STRING,
+            "",
+            nonNull,
+            Importance.HIGH,
+            "The directory of a client credential on every worker. It turns on TLS.")
+        .define(
+            TABLE,
+            ConfigDef.Type.STRING,
+            NO_DEFAULT_VALUE,
+            nonEmpty,
+            Importance.HIGH,
+            "The existing table that receives the rows.")
+        .define(
+            FAMILY,
+            ConfigDef.Type.STRING,
+            NO_DEFAULT_VALUE,
+            nonEmpty,
+            Importance.HIGH,
+            "The family of every column that does not name one.")
+        .define(
+            KEY_FIELDS,
+            ConfigDef.Type.LIST,
+            RecordField.KEY,
+            nonNull,
+            Importance.HIGH,
+            "The fields that are joined with # to form the row key.")
+        .define(
+            COLUMNS,
+            ConfigDef.Type.LIST,
+            List.of(),
+            nonNull,
+            Importance.MEDIUM,
+            "The fields to store, each as FIELD, FIELD=QUALIFIER or FIELD=FAMILY:QUALIFIER. By default, all top-level fields except those of the row key and timestamp.")
+        .define(
+            TIMESTAMP_FIELD,
+            ConfigDef.Type.STRING,
+            RecordField.TIMESTAMP,
+            nonNull,
+            Importance.MEDIUM,
+            "The field that holds the timestamp of the record's cells.")
+        .define(
+            TIMESTAMP_UNIT,
+            ConfigDef.Type.STRING,
+            "",
+            ValidString.in("", "s", "ms", "us", "ns"),
+            Importance.MEDIUM,
+            "The unit of a timestamp field that holds a number.")
+        .define(
+            BUFFER_BYTES,
+            ConfigDef.Type.LONG,
+            32L << 20,
+            Range.atLeast(1),
+            Importance.LOW,
+            "The estimated heap of a task's unacknowledged records at which it stops consuming.")
+        .define(
+            OPERATION_TIMEOUT,
+            ConfigDef.Type.INT,
+            30_000,
+            Range.between(1, 120_000),
+            Importance.LOW,
+            "How long the client retries a row before the task logs a warning and resends it.");
+  }
+
+  @Nullable Credential loadCredential() {
+    String directory = getString(CREDENTIAL);
+    return directory.isEmpty() ? null : Credential.load(Path.of(directory));
+  }
+
+  ClientOptions createClientOptions() {
+    return ClientOptions.forSeeds(getString(SEEDS))
+        .withOperationTimeout(Duration.ofMillis(getInt(OPERATION_TIMEOUT)))
+        .withCredential(loadCredential());
+  }
+}

@@ -1,0 +1,178 @@
+package io.regionstore.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.connect.data.Date;
+import org.apache.kafka.connect.data.Decimal;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.SchemaAndValue;
+import org.apache.kafka.connect.data.SchemaBuilder;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.data.Time;
+import org.apache.kafka.connect.data.Timestamp;
+import org.apache.kafka.connect.errors.DataException;
+import org.apache.kafka.connect.json.JsonConverter;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RecordMapperTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      $key                 | {"v":1}                                   | van-7
+      $key,$timestamp      | {"v":1}                                   | van-7#1799222400000
+      vehicle.vehicle.id,n | {"vehicle":{"vehicle":{"id":"a"}},"n":12} | a#12
+      a.b                  | {"a.b":"flat","a":{"b":"nested"}}         | flat
+      $value.$id,last      | {"$id":"a","last":"b#c","v":1}            | a#b#c
+      """)
+  void joinsKeyFields(String keyFields, String json, String expectedKey) {
+    var mapper = new RecordMapper(createConfig(Map.of(SinkConfig.KEY_FIELDS, keyFields)));
+    assertThat(mapper.createMutation(parseRecord(json)).getKey())
+        .asString(UTF_8)
+        .isEqualTo(expectedKey);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      null                      | RecordIsTombstone
+      "text"                    | such as JsonConverter
+      {"n":1,"v":1}             | the field 'id' is absent or null
+      {"id":"","n":1,"v":1}     | the key field 'id' is empty
+      {"id":"a#b","n":1,"v":1}  | separates the parts of a key
+      {"id":"a","n":1,"v":null} | no value for any column
+      """)
+  void rejectsInvalidRecord(String json, String expectedMessage) {
+    var mapper = new RecordMapper(createConfig(Map.of(SinkConfig.KEY_FIELDS, "id,n")));
+    assertThatThrownBy(() -> mapper.createMutation(parseRecord(json)))
+        .isInstanceOf(DataException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void explainsHowToStoreValueWithoutFields() {
+    var mapper = new RecordMapper(createConfig(Map.of()));
+    assertThatThrownBy(() -> mapper.createMutation(parseRecord("12")))
+        .hasMessageContaining("$value=QUALIFIER");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      s  | 1799222400.25
+      ms | "1799222400250"
+      us | 1799222400250000
+      ns | 1799222400250000999
+      '' | "2027-01-06T08:00:00.25Z"
+      '' | "2027-01-06 09:00:00.250+01:00"
+      """)
+  void parsesTimestamp(String unit, String json) {
+    assertThat(extractMicros(unit, json)).isEqualTo(1_799_222_400_250_000L);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      '' | 1799222400            | Set regionstore.timestamp.unit
+      s  | 1799222400250         | outside the years 1970 to 9999
+      s  | -1                    | outside the years 1970 to 9999
+      s  | 1e300                 | outside the years 1970 to 9999
+      s  | "2027-01-06T08:00:00" | with an offset
+      s  | true                  | is neither a number
+      """)
+  void rejectsInvalidTimestamp(String unit, String json, String expectedMessage) {
+    assertThatThrownBy(() -> extractMicros(unit, json))
+        .isInstanceOf(DataException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      "Köln"             | Köln
+      12345678.5         | 12345678.5
+      0.00001            | 0.00001
+      9007199254740993   | 9007199254740993
+      false              | false
+      {"a":[1,null,"x"]} | {"a":[1,null,"x"]}
+      """)
+  void encodesJsonValueAsText(String json, String expectedText) {
+    assertThat(encodeValue(null, parseRecord(json).value())).isEqualTo(expectedText);
+  }
+
+  @Test
+  void encodesLogicalTypesAndBytes() {
+    assertThat(
+            encodeValue(
+                Timestamp.SCHEMA, Timestamp.toLogical(Timestamp.SCHEMA, 1_799_222_400_000L)))
+        .isEqualTo("2027-01-06T08:00:00.000Z");
+    assertThat(encodeValue(Date.SCHEMA, Date.toLogical(Date.SCHEMA, 1))).isEqualTo("1970-01-02");
+    assertThat(encodeValue(Time.SCHEMA, Time.toLogical(Time.SCHEMA, 1500)))
+        .isEqualTo("00:00:01.500");
+    assertThat(encodeValue(Decimal.schema(2), new BigDecimal("1.50"))).isEqualTo("1.50");
+    assertThat(encodeValue(Schema.BYTES_SCHEMA, ByteBuffer.wrap("abcd".getBytes(UTF_8), 1, 2)))
+        .isEqualTo("bc");
+  }
+
+  @Test
+  void readsStructWithoutReplacingNullByDefault() {
+    Schema schema =
+        SchemaBuilder.struct()
+            .field("time", Timestamp.SCHEMA)
+            .field("rpm", SchemaBuilder.int32().optional().defaultValue(0).build())
+            .build();
+    Struct value = new Struct(schema).put("time", Timestamp.toLogical(Timestamp.SCHEMA, 5));
+    var record = new SinkRecord("topic", 0, null, null, schema, value, 0);
+
+    assertThat(new RecordField("rpm").findValue(record).value()).isNull();
+    assertThat(
+            new TimestampField(createConfig(Map.of(SinkConfig.TIMESTAMP_FIELD, "time")))
+                .extractMicros(record))
+        .isEqualTo(5000);
+    assertThat(encodeValue(schema, value)).isEqualTo("{\"time\":5,\"rpm\":null}");
+  }
+
+  private static String encodeValue(Schema schema, Object value) {
+    return new String(new ValueEncoder().encodeValue(new SchemaAndValue(schema, value)), UTF_8);
+  }
+
+  private static long extractMicros(String unit, String json) {
+    return new TimestampField(
+            createConfig(
+                Map.of(SinkConfig.TIMESTAMP_FIELD, "time", SinkConfig.TIMESTAMP_UNIT, unit)))
+        .extractMicros(parseRecord("{\"time\":" + json + "}"));
+  }
+
+  private static SinkRecord parseRecord(String json) {
+    try (var converter = new JsonConverter()) {
+      converter.configure(Map.of("schemas.enable", false), /* isKey= */ false);
+      Object value = converter.toConnectData("topic", json.getBytes(UTF_8)).value();
+      return new SinkRecord("topic", 0, null, "van-7", null, value, 0, 1_799_222_400_000L, null);
+    }
+  }
+
+  private static SinkConfig createConfig(Map<String, String> overrides) {
+    var properties = new HashMap<>(overrides);
+    properties.putAll(
+        Map.of(SinkConfig.SEEDS, "unused", SinkConfig.TABLE, "unused", SinkConfig.FAMILY, "data"));
+    return new SinkConfig(properties);
+  }
+}
