@@ -127,7 +127,9 @@ final class AdminMessages {
             ? Optional.of(Duration.ofMillis(node.getDownMillis()))
             : Optional.empty(),
         node.getIsAwaited(),
-        node.getUnreadyReason());
+        node.getUnreadyReason(),
+        node.getRelease().getVersion(),
+        node.getRelease().getSupportedFeatureLevel());
   }
 
   static CheckResult decodeCheckReport(CheckReport report) {

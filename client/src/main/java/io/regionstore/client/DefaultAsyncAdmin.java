@@ -376,14 +376,7 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
     return startCall(
         admin ->
             admin
-                .submitCall(
-                    () ->
-                        new AnyServerCall<>(
-                            context,
-                            admin.scope,
-                            /* isWrite= */ false,
-                            AdminMethods.LIST_NODES,
-                            NO_ARGUMENTS))
+                .submitAnyServerCall(AdminMethods.LIST_NODES, NO_ARGUMENTS, /* isWrite= */ false)
                 .thenApply(
                     list -> list.getNodesList().stream().map(AdminMessages::decodeNode).toList()));
   }
@@ -393,14 +386,17 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
     DeclareNodeLostRequest request = DeclareNodeLostRequest.newBuilder().setName(nodeName).build();
     return startVoidCall(
         admin ->
-            admin.submitCall(
-                () ->
-                    new AnyServerCall<>(
-                        context,
-                        admin.scope,
-                        /* isWrite= */ true,
-                        AdminMethods.DECLARE_NODE_LOST,
-                        request)));
+            admin.submitAnyServerCall(
+                AdminMethods.DECLARE_NODE_LOST, request, /* isWrite= */ true));
+  }
+
+  <Q, R> CompletableFuture<R> callAnyServer(RpcMethod<Q, R> method, Q request, boolean isWrite) {
+    return startCall(admin -> admin.submitAnyServerCall(method, request, isWrite));
+  }
+
+  private <Q, R> CompletableFuture<R> submitAnyServerCall(
+      RpcMethod<Q, R> method, Q request, boolean isWrite) {
+    return submitCall(() -> new AnyServerCall<>(context, scope, isWrite, method, request));
   }
 
   /** Runs on the event loop. */

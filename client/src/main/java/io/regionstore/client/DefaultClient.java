@@ -1,8 +1,10 @@
 package io.regionstore.client;
 
+import io.regionstore.protocol.ConfigurationRecord;
 import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.protocol.NodeMethods;
 import io.regionstore.rpc.CallerIdentity;
+import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
 import java.util.LinkedHashMap;
@@ -11,7 +13,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Wires the parts of one client together. Thread-safe. */
-final class DefaultClient implements RegionStoreClient, GatewayClient {
+final class DefaultClient implements GatewayClient, OperatorClient {
   /** A table that has left the cache keeps working for callers that reference it. */
   static final int MAX_CACHED_TABLE_COUNT = 10_000;
 
@@ -107,8 +109,18 @@ final class DefaultClient implements RegionStoreClient, GatewayClient {
   }
 
   @Override
-  public void sendHeartbeat(NodeHeartbeat heartbeat) {
-    context.directory.broadcastRequest(NodeMethods.RECORD_NODE_HEARTBEAT, heartbeat);
+  public List<CompletableFuture<ConfigurationRecord>> sendHeartbeat(NodeHeartbeat heartbeat) {
+    return context.directory.broadcastRequest(NodeMethods.RECORD_NODE_HEARTBEAT, heartbeat);
+  }
+
+  @Override
+  public <Q, R> R readFromAnyServer(RpcMethod<Q, R> method, Q request) {
+    return caller.awaitRead(() -> admin.callAnyServer(method, request, /* isWrite= */ false));
+  }
+
+  @Override
+  public <Q, R> R writeToAnyServer(RpcMethod<Q, R> method, Q request) {
+    return caller.awaitWrite(() -> admin.callAnyServer(method, request, /* isWrite= */ true));
   }
 
   @Override

@@ -1,9 +1,11 @@
 package io.regionstore.client;
 
+import io.regionstore.protocol.ConfigurationRecord;
 import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.rpc.CallerIdentity;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -43,7 +45,7 @@ public interface GatewayClient extends AutoCloseable {
    * Sends {@code heartbeat} once to the seeds and to the region servers of {@link #refreshServers},
    * which forward it to the coordinators. Called on the event loop.
    */
-  void sendHeartbeat(NodeHeartbeat heartbeat);
+  List<CompletableFuture<ConfigurationRecord>> sendHeartbeat(NodeHeartbeat heartbeat);
 
   @Override
   void close();

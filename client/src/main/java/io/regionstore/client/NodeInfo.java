@@ -14,6 +14,8 @@ import java.util.Optional;
  * @param downDuration the time since a master found the node down, if one has recorded that
  * @param isAwaited whether a recovery is blocked until the node returns or is declared lost
  * @param unreadyReason empty unless {@code state} is {@code unready}
+ * @param version the release that the process runs or last ran. Empty if it is not known
+ * @param supportedFeatureLevel the highest feature level of that release, or 0 if it is not known
  */
 public record NodeInfo(
     String name,
@@ -22,4 +24,6 @@ public record NodeInfo(
     String address,
     Optional<Duration> downDuration,
     boolean isAwaited,
-    String unreadyReason) {}
+    String unreadyReason,
+    String version,
+    int supportedFeatureLevel) {}

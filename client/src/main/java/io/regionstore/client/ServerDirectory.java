@@ -109,11 +109,11 @@ final class ServerDirectory {
                     }));
   }
 
-  /** Sends {@code request} to each of {@link #listServers} once, and ignores the outcomes. */
-  <Q> void broadcastRequest(RpcMethod<Q, ?> method, Q request) {
-    for (Address server : listServers()) {
-      var unused = transport.call(server, method, request, CALL_TIMEOUT);
-    }
+  /** Sends {@code request} to each of {@link #listServers} once, and returns the calls. */
+  <Q, R> List<CompletableFuture<R>> broadcastRequest(RpcMethod<Q, R> method, Q request) {
+    return listServers().stream()
+        .map(server -> transport.call(server, method, request, CALL_TIMEOUT))
+        .toList();
   }
 
   CompletableFuture<NodeWaitList> fetchNodeWaits() {

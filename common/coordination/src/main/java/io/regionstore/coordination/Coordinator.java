@@ -47,6 +47,7 @@ public final class Coordinator implements Service {
   private CompletableFuture<DiskGuard> guard =
       Futures.fail(ErrorCode.UNAVAILABLE, "the coordinator has not started");
   private String startupState = "it is starting";
+  private Optional<EmbeddedZooKeeper> member = Optional.empty();
   private boolean isStopped;
   private boolean isPinningEnabled = true;
 
@@ -109,6 +110,14 @@ public final class Coordinator implements Service {
         : List.of();
   }
 
+  /**
+   * Returns this member's copy of the record at {@code path}, which may be stale, without a session
+   * or a transaction. Returns nothing unless the member serves. Call it on the event loop.
+   */
+  public Optional<byte[]> findLocalValue(String path) {
+    return member.flatMap(zooKeeper -> zooKeeper.findLocalValue(path));
+  }
+
   @Override
   public void reportMetrics(MetricSink sink) {
     if (guard.state() == Future.State.SUCCESS) {
@@ -164,6 +173,7 @@ public final class Coordinator implements Service {
                     .multipliedBy(MAX_SYNCS_PER_WRITE)));
     var monitor = new DiskMonitor(directoryIdentity, diskHook, diskTimeout);
     var zooKeeper = new EmbeddedZooKeeper(settings, ensemble, dataDirectory, monitor);
+    member = Optional.of(zooKeeper);
     return DiskTasks.supplyOnDisk(
             environment,
             () -> {

@@ -49,8 +49,8 @@ final class DiskEpochFile {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskEpochFile.class);
 
-  /** Version 2 has the layout of version 1, and prevents the start of releases up to 0.2.0. */
-  private static final int FORMAT_VERSION = 2;
+  /** All versions have one layout. Version 3 prevents the start of releases up to 0.3.0. */
+  private static final int FORMAT_VERSION = 3;
 
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int MAX_QUEUED_UPDATES = 64;

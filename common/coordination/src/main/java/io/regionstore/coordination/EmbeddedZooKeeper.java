@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import org.apache.commons.io.file.PathUtils;
+import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -159,6 +160,11 @@ final class EmbeddedZooKeeper {
 
   Optional<LogPosition> findLogPosition() {
     return findWorkingPeer().flatMap(GuardedPeer::findLogPosition);
+  }
+
+  /** See {@link Coordinator#findLocalValue}. */
+  Optional<byte[]> findLocalValue(String path) {
+    return findServingPeer().map(member -> member.getTree().getNode(path)).map(DataNode::getData);
   }
 
   /** Returns nothing unless this member serves. */

@@ -48,7 +48,7 @@ final class PeerExchange {
     /** Why the last call failed, or null if it succeeded or none has ended. */
     volatile @Nullable Throwable failure;
 
-    /** Whether the peer's last response, of any kind, came from release 0.2.0 or earlier. */
+    /** Whether the peer's last response, of any kind, came from release 0.3.0 or earlier. */
     volatile boolean hasOldRelease;
 
     Peer(int index) {

@@ -9,17 +9,17 @@ import org.apache.zookeeper.server.auth.AuthenticationProvider;
 import org.apache.zookeeper.server.auth.ProviderRegistry;
 
 /**
- * Separates the coordination store from servers of release 0.2.0 and earlier, which would misread
+ * Separates the coordination store from servers of release 0.3.0 and earlier, which would misread
  * and overwrite its records. A member rejects every request of a session that has not announced
  * this authentication scheme, and a member of those releases closes a session that announces it.
  * The scheme has no secret, and does not replace TLS.
  */
 public final class ReleaseAuthentication implements AuthenticationProvider {
   /** ZooKeeper logs this name when it rejects a session. */
-  static final String SCHEME = "regionstore-release-after-0.2.0";
+  static final String SCHEME = "regionstore-release-after-0.3.0";
 
   static final String OLD_MEMBER_MESSAGE =
-      "it runs release 0.2.0 or earlier, whose servers cannot share a cluster with later ones";
+      "it runs release 0.3.0 or earlier, whose servers cannot share a cluster with later ones";
 
   private static final String PROVIDER_PROPERTY =
       ProviderRegistry.AUTHPROVIDER_PROPERTY_PREFIX + "release";

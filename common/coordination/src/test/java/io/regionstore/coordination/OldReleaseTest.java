@@ -62,10 +62,10 @@ class OldReleaseTest extends EnsembleFixture {
   void storesDiskEpochsInVersionThatOldReleasesReject() throws IOException {
     formEnsemble();
     byte[] content = Files.readAllBytes(ensemble.getDirectory(0).resolve(DiskEpochFile.FILE_NAME));
-    assertThat(ByteBuffer.wrap(content).getInt(Integer.BYTES)).isGreaterThan(1);
+    assertThat(ByteBuffer.wrap(content).getInt(Integer.BYTES)).isGreaterThan(2);
   }
 
-  /** Responds to one connection as release 0.2.0 does, and returns its request. */
+  /** Responds to one connection as release 0.3.0 does, and returns its request. */
   private static MemberStatus rejectCall(ServerSocket listener) throws IOException {
     try (Socket socket = listener.accept()) {
       var input = new DataInputStream(socket.getInputStream());
@@ -75,7 +75,7 @@ class OldReleaseTest extends EnsembleFixture {
       input.skipNBytes(2 * Short.BYTES + Long.BYTES); // The type, method id and call id.
       MemberStatus request = MemberStatus.parseFrom(input.readNBytes(bodyLength));
       byte[] message =
-          "unsupported protocol version 2, expected 1".getBytes(StandardCharsets.UTF_8);
+          "unsupported protocol version 3, expected 1 or 2".getBytes(StandardCharsets.UTF_8);
       var response = ByteBuffer.allocate(24 + message.length).putInt(magic).putInt(1);
       // An ERROR frame with INVALID_ARGUMENT and call id 0.
       response.putInt(message.length).putShort((short) 3).putShort((short) 1).putLong(0);

@@ -5,10 +5,17 @@ import io.regionstore.rpc.TrafficClass;
 
 /** The calls by which servers learn which nodes exist and run. They need no quorum. */
 public final class NodeMethods {
-  /** Masters and region servers forward it, because a gateway may know no coordinator. */
-  public static final RpcMethod<NodeHeartbeat, Empty> RECORD_NODE_HEARTBEAT =
+  /**
+   * Masters and region servers forward it, because a gateway may know no coordinator. The response
+   * is empty unless the receiver has another revision of the record than the sender.
+   */
+  public static final RpcMethod<NodeHeartbeat, ConfigurationRecord> RECORD_NODE_HEARTBEAT =
       RpcMethod.ofProtobuf(
-          450, "RecordNodeHeartbeat", TrafficClass.CONTROL, NodeHeartbeat.parser(), Empty.parser());
+          450,
+          "RecordNodeHeartbeat",
+          TrafficClass.CONTROL,
+          NodeHeartbeat.parser(),
+          ConfigurationRecord.parser());
 
   public static final RpcMethod<Empty, NodeHeartbeatList> LIST_NODE_HEARTBEATS =
       RpcMethod.ofProtobuf(

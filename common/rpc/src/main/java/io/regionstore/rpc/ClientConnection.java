@@ -308,7 +308,7 @@ final class ClientConnection extends Connection {
       if (call != null) {
         call.result().completeExceptionally(new RpcException(code, message));
       } else if (callId == WireFormat.CONNECTION_CALL_ID
-          && message.equals(ServerProtocol.PREAMBLE_REJECTION)) {
+          && message.startsWith(ServerProtocol.PREAMBLE_REJECTION)) {
         close(ErrorCode.UNAVAILABLE, ServerProtocol.OLD_CALLEE_MESSAGE);
       } else if (callId == WireFormat.CONNECTION_CALL_ID) {
         boolean isUnhandled = code == ErrorCode.UNAVAILABLE || code == ErrorCode.UNAUTHENTICATED;

@@ -223,9 +223,9 @@ final class FrameDecoder {
           "not the regionstore protocol: the stream starts with 0x%08x, expected 0x%08x"
               .formatted(magic, WireFormat.MAGIC));
     }
-    if (version != WireFormat.VERSION && version != ServerProtocol.VERSION) {
+    if (version < WireFormat.VERSION || version > ServerProtocol.VERSION) {
       throw new ProtocolException(
-          "unsupported protocol version %d, expected %d or %d"
+          "unsupported protocol version %d, expected %d to %d"
               .formatted(version, WireFormat.VERSION, ServerProtocol.VERSION));
     }
   }

@@ -178,7 +178,8 @@ final class ServerConnection extends Connection {
     }
     RpcServer.Endpoint<?, ?> endpoint = server.findEndpoint(methodId);
     if (ServerProtocol.isServerMethod(methodId) && decoder.getVersion() != ServerProtocol.VERSION) {
-      sendError(callId, ErrorCode.UNAVAILABLE, ServerProtocol.OLD_CALLER_MESSAGE);
+      // The only code at which a starting server of release 0.3.0 exits and prints the message.
+      sendError(callId, ErrorCode.UNAUTHENTICATED, ServerProtocol.OLD_CALLER_MESSAGE);
       logOldCaller();
     } else if (endpoint == null) {
       sendError(callId, ErrorCode.UNAVAILABLE, "this process does not serve methodId=" + methodId);

@@ -4,28 +4,29 @@ import io.regionstore.runtime.Futures;
 
 /**
  * The version of the calls among servers. They have connections of their own, whose preamble has
- * {@link #VERSION}. Releases up to 0.2.0 reject that preamble, and this release rejects such a call
- * without it. The calls of clients keep {@link WireFormat#VERSION}.
+ * {@link #VERSION}. Releases up to 0.3.0 reject that preamble, and this release rejects such a call
+ * without it. Later releases keep the version, and put new calls behind a feature level. The calls
+ * of clients keep {@link WireFormat#VERSION}.
  */
 public final class ServerProtocol {
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
   private static final String MISMATCH_SUFFIX =
-      " runs release 0.2.0 or earlier, whose servers cannot share a cluster with later ones: stop"
+      " runs release 0.3.0 or earlier, whose servers cannot share a cluster with later ones: stop"
           + " every server, install one release on all machines, and start every server";
 
   static final String OLD_CALLER_MESSAGE = "the calling server" + MISMATCH_SUFFIX;
   static final String OLD_CALLEE_MESSAGE = "the called server" + MISMATCH_SUFFIX;
 
-  /** The connection error with which releases up to 0.2.0 respond to {@link #VERSION}. */
-  static final String PREAMBLE_REJECTION = "unsupported protocol version 2, expected 1";
+  /** The start of the error with which releases up to 0.3.0 respond to {@link #VERSION}. */
+  static final String PREAMBLE_REJECTION = "unsupported protocol version 3, expected 1";
 
   private static final int MIN_METHOD_ID = 200;
   private static final int MAX_METHOD_ID = 499;
 
   private ServerProtocol() {}
 
-  /** Returns whether a call failed because the called server runs release 0.2.0 or earlier. */
+  /** Returns whether a call failed because the called server runs release 0.3.0 or earlier. */
   public static boolean isOldCalleeFailure(Throwable failure) {
     return String.valueOf(Futures.unwrap(failure).getMessage()).endsWith(OLD_CALLEE_MESSAGE);
   }

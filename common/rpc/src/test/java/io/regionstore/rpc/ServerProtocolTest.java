@@ -24,7 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A socket sends the bytes of release 0.2.0. */
+/** A socket sends the bytes of an earlier release. */
 @Timeout(60)
 class ServerProtocolTest {
   private final NettyRuntime runtime = NettyRuntime.create("server", 1, 1);
@@ -37,16 +37,18 @@ class ServerProtocolTest {
 
   @ParameterizedTest
   @CsvSource({
-    "1, request",
-    "199, request",
-    "200, the calling server runs release 0.2.0 or earlier",
-    "499, the calling server runs release 0.2.0 or earlier"
+    "1, 1, request",
+    "1, 199, request",
+    "2, 459, the calling server runs release 0.3.0 or earlier",
+    "1, 200, the calling server runs release 0.3.0 or earlier",
+    "1, 499, the calling server runs release 0.3.0 or earlier"
   })
-  void servesOnlyClientMethodsToOldRelease(int methodId, String expectedBody) throws IOException {
+  void servesOnlyClientMethodsToOldRelease(int version, int methodId, String expectedBody)
+      throws IOException {
     runtime.getTransport().serve(defineMethod(methodId), CompletableFuture::completedFuture);
     runtime.listen(address);
     try (var socket = new Socket(address.host(), address.port())) {
-      sendPreamble(socket);
+      sendPreamble(socket, version);
       sendFrame(socket, WireFormat.REQUEST, methodId, /* callId= */ 1, "request");
       var input = new DataInputStream(socket.getInputStream());
       assertThat(readVersion(input)).isEqualTo(1);
@@ -61,16 +63,16 @@ class ServerProtocolTest {
     try (var listener = new ServerSocket(address.port(), 1, InetAddress.getLoopbackAddress())) {
       CompletableFuture<String> call = sendCall(defineMethod(200), "request");
       try (Socket socket = listener.accept()) {
-        assertThat(readVersion(new DataInputStream(socket.getInputStream()))).isEqualTo(2);
-        sendPreamble(socket);
+        assertThat(readVersion(new DataInputStream(socket.getInputStream()))).isEqualTo(3);
+        sendPreamble(socket, 1);
         sendFrame(
             socket,
             WireFormat.ERROR,
             ErrorCode.INVALID_ARGUMENT.getNumber(),
             WireFormat.CONNECTION_CALL_ID,
-            "unsupported protocol version 2, expected 1");
+            "unsupported protocol version 3, expected 1 or 2");
         assertThatThrownBy(call::join)
-            .hasMessageContaining("the called server runs release 0.2.0 or earlier")
+            .hasMessageContaining("the called server runs release 0.3.0 or earlier")
             .extracting(StoreException::getCode)
             .isEqualTo(ErrorCode.UNAVAILABLE);
       }
@@ -127,7 +129,7 @@ class ServerProtocolTest {
       throws IOException {
     var input = new DataInputStream(socket.getInputStream());
     assertThat(readVersion(input)).isEqualTo(1);
-    sendPreamble(socket);
+    sendPreamble(socket, 1);
     var requests = new ArrayList<String>();
     while (requests.size() < maxRequestCount) {
       var header = ByteBuffer.wrap(input.readNBytes(WireFormat.HEADER_BYTES));
@@ -156,9 +158,9 @@ class ServerProtocolTest {
     return input.readInt();
   }
 
-  private static void sendPreamble(Socket socket) throws IOException {
+  private static void sendPreamble(Socket socket, int version) throws IOException {
     var buffer = ByteBuffer.allocate(WireFormat.PREAMBLE_BYTES);
-    socket.getOutputStream().write(buffer.putInt(WireFormat.MAGIC).putInt(1).array());
+    socket.getOutputStream().write(buffer.putInt(WireFormat.MAGIC).putInt(version).array());
   }
 
   private static void sendFrame(Socket socket, int type, int subject, long callId, String text)

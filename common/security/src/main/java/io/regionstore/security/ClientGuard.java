@@ -18,6 +18,7 @@ import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.ListSnapshotsRequest;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.MultiScanRequest;
+import io.regionstore.protocol.OperatorMethods;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.SnapshotHandle;
 import io.regionstore.protocol.SnapshotList;
@@ -111,6 +112,9 @@ final class ClientGuard implements CallGuard {
           requireAdmin(AdminMethods.LIST_NODES, _ -> ALL_TABLES),
           requireAdmin(AdminMethods.LIST_NODE_WAITS, _ -> ALL_TABLES),
           requireAdmin(AdminMethods.DECLARE_NODE_LOST, _ -> ALL_TABLES),
+          requireAdmin(OperatorMethods.GET_UPGRADE_STATUS, _ -> ALL_TABLES),
+          requireAdmin(OperatorMethods.FINALIZE_UPGRADE, _ -> ALL_TABLES),
+          requireAdmin(OperatorMethods.CHECK_NODE_STOP, _ -> ALL_TABLES),
           requireAdmin(PolicyMethods.GET_POLICY, _ -> ALL_TABLES),
           requireAdmin(PolicyMethods.CHANGE_POLICY, _ -> ALL_TABLES));
 
@@ -147,6 +151,7 @@ final class ClientGuard implements CallGuard {
               AdminMethods.CLONE_SNAPSHOT,
               AdminMethods.DROP_SNAPSHOT,
               AdminMethods.DECLARE_NODE_LOST,
+              OperatorMethods.FINALIZE_UPGRADE,
               BackupMethods.BEGIN_BACKUP,
               BackupMethods.BEGIN_RESTORE,
               PolicyMethods.CHANGE_POLICY)

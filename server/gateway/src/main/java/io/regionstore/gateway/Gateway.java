@@ -10,6 +10,7 @@ import io.netty.channel.ReflectiveChannelFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
+import io.regionstore.protocol.ConfigurationRecord;
 import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Credential;
@@ -166,8 +167,8 @@ public final class Gateway implements Service {
   /**
    * Sends {@code heartbeat} through the servers that it knows. Called on the first shard's loop.
    */
-  public void sendHeartbeat(NodeHeartbeat heartbeat) {
-    shards.getFirst().sendHeartbeat(heartbeat);
+  public List<CompletableFuture<ConfigurationRecord>> sendHeartbeat(NodeHeartbeat heartbeat) {
+    return shards.getFirst().sendHeartbeat(heartbeat);
   }
 
   /** Reports the calls of the shard on whose event loop it is called. */

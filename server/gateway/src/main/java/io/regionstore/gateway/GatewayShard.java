@@ -5,6 +5,7 @@ import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import io.regionstore.client.ClientOptions;
 import io.regionstore.client.GatewayClient;
+import io.regionstore.protocol.ConfigurationRecord;
 import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The client, services and metrics of one of a gateway's event loops. */
@@ -102,8 +104,8 @@ final class GatewayShard implements AutoCloseable {
                     .formatted(GatewaySettings.SEEDS.key(), message));
   }
 
-  void sendHeartbeat(NodeHeartbeat heartbeat) {
-    client.sendHeartbeat(heartbeat);
+  List<CompletableFuture<ConfigurationRecord>> sendHeartbeat(NodeHeartbeat heartbeat) {
+    return client.sendHeartbeat(heartbeat);
   }
 
   /** Thread-safe. */

@@ -2,8 +2,8 @@ package io.regionstore.launcher;
 
 import io.netty.buffer.ByteBuf;
 import io.regionstore.coordination.CoordinationStore;
-import io.regionstore.coordination.CoordinationStore.VersionedRecord;
 import io.regionstore.coordination.DeploymentCheck;
+import io.regionstore.coordination.GuardedStore;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.ClusterInfo;
@@ -18,8 +18,6 @@ import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
-import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -30,7 +28,7 @@ import java.util.function.Supplier;
  * cluster does not share. Every access to the coordination store first reads that id, until it
  * exists. So the process has it before it learns of a peer or hosts a region.
  */
-public final class ClusterBinding implements Transport, CoordinationStore {
+public final class ClusterBinding extends GuardedStore implements Transport {
 
   // Ranges of the calls of clients.
   private static final int MIN_NODE_METHOD_ID = 120;
@@ -48,6 +46,7 @@ public final class ClusterBinding implements Transport, CoordinationStore {
   private final CoordinationStore store;
 
   private ClusterBinding(ProcessContext context) {
+    super(context.coordinationStore());
     transport = new ClusterTransport(context.transport());
     store = context.coordinationStore();
   }
@@ -60,7 +59,8 @@ public final class ClusterBinding implements Transport, CoordinationStore {
         context.settings(),
         context.environment(),
         binding,
-        binding);
+        binding,
+        context.features());
   }
 
   @Override
@@ -111,36 +111,7 @@ public final class ClusterBinding implements Transport, CoordinationStore {
   }
 
   @Override
-  public CompletableFuture<Optional<VersionedRecord>> read(String path) {
-    return accessStore(() -> store.read(path));
-  }
-
-  @Override
-  public CompletableFuture<List<Optional<VersionedRecord>>> readAll(List<String> paths) {
-    return accessStore(() -> store.readAll(paths));
-  }
-
-  @Override
-  public CompletableFuture<Boolean> create(String path, byte[] value) {
-    return accessStore(() -> store.create(path, value));
-  }
-
-  @Override
-  public CompletableFuture<Boolean> compareAndSet(String path, int expectedVersion, byte[] value) {
-    return accessStore(() -> store.compareAndSet(path, expectedVersion, value));
-  }
-
-  @Override
-  public CompletableFuture<Boolean> delete(String path, int expectedVersion) {
-    return accessStore(() -> store.delete(path, expectedVersion));
-  }
-
-  @Override
-  public CompletableFuture<List<String>> listChildren(String path) {
-    return accessStore(() -> store.listChildren(path));
-  }
-
-  private <T> CompletableFuture<T> accessStore(Supplier<CompletableFuture<T>> access) {
+  protected <T> CompletableFuture<T> accessStore(Supplier<CompletableFuture<T>> access) {
     if (transport.hasClusterId()) {
       return access.get();
     }

@@ -96,10 +96,19 @@ public final class LocalCluster {
             .filter(process -> process.role() == Role.MASTER)
             .max(Comparator.comparing(ProcessStatus::isRunning))
             .orElseThrow();
+    return formatHttpUrl(master);
+  }
+
+  String formatHttpUrl(ProcessStatus process) {
     return "%s://%s/"
         .formatted(
             ServerSettings.usesTls(readDefinition().settings()) ? "https" : "http",
-            Role.MASTER.getHttpAddress(master.address()));
+            process.role().getHttpAddress(process.address()));
+  }
+
+  /** Describes the exit of the process {@code name}, which is not running. */
+  String describeExit(String name) throws IOException {
+    return getProcess(name).describeExit();
   }
 
   /** Returns the status of every process, in the order of the roles. */

@@ -1,7 +1,5 @@
 package io.regionstore.launcher;
 
-import static java.util.Objects.requireNonNull;
-
 import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.gateway.GatewaySettings;
@@ -194,9 +192,12 @@ final class LocalProcess {
     };
   }
 
-  /** Describes the exit of the process that this object launched, with the end of its output. */
+  /** Describes the exit of the process, with the end of its output if this object launched it. */
   String describeExit() throws IOException {
-    Launch launch = requireNonNull(lastLaunch);
+    Launch launch = lastLaunch;
+    if (launch == null) {
+      return "%s has exited. See %s".formatted(definition.getName(), getLogFile());
+    }
     try (InputStream log = Files.newInputStream(getLogFile())) {
       log.skipNBytes(launch.logOffset());
       List<String> lines =

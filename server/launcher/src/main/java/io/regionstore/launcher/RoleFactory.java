@@ -33,7 +33,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Wires a process's role to the shards of its runtime. */
-record RoleFactory(ServerConfiguration configuration, NettyRuntime runtime, ProcessHooks hooks) {
+record RoleFactory(
+    ServerConfiguration configuration,
+    NettyRuntime runtime,
+    ProcessHooks hooks,
+    ConfigurationSource configurationSource) {
   /** Returns the role's service, which has not started, with the loop and transport of shard 0. */
   Monitoring.Target createRole(Optional<AccessControl> accessControl) throws IOException {
     Role role = configuration.role();
@@ -62,6 +66,9 @@ record RoleFactory(ServerConfiguration configuration, NettyRuntime runtime, Proc
                   hooks.createDiskHook());
         };
     accessControl.ifPresent(control -> ProcessSecurity.connectService(service, control));
+    metricSources.add(
+        new Monitoring.MetricSource(
+            shard.environment().getEventLoop(), configurationSource.getReplica()::reportMetrics));
     return new Monitoring.Target(
         configuration.name(),
         role.toString(),
@@ -118,7 +125,7 @@ record RoleFactory(ServerConfiguration configuration, NettyRuntime runtime, Proc
   }
 
   /** Creates a role that clients use as a seed, and that therefore handles the node commands. */
-  private static Service createSeedService(
+  private Service createSeedService(
       ProcessContext context,
       Function<ProcessContext, Service> serviceFactory,
       ClusterHistory history) {
@@ -126,7 +133,10 @@ record RoleFactory(ServerConfiguration configuration, NettyRuntime runtime, Proc
     context
         .environment()
         .getEventLoop()
-        .execute(() -> NodeServices.serveAdminMethods(context, service, history));
+        .execute(
+            () ->
+                NodeServices.serveAdminMethods(
+                    context, service, configurationSource.getReplica(), history));
     return service;
   }
 
@@ -151,10 +161,13 @@ record RoleFactory(ServerConfiguration configuration, NettyRuntime runtime, Proc
         configuration.settings(),
         shard.environment(),
         shard.transport(),
-        hooks.wrapCoordinationStore(
-            ZooKeeperStore.connect(
-                shard.environment(),
-                configuration.settings().get(CoordinatorSettings.COORDINATORS))));
+        configurationSource.wrapStore(
+            shard.index(),
+            hooks.wrapCoordinationStore(
+                ZooKeeperStore.connect(
+                    shard.environment(),
+                    configuration.settings().get(CoordinatorSettings.COORDINATORS)))),
+        configurationSource.getReplica().getFeatures());
   }
 
   private record Shard(int index, Environment environment, MeteredTransport transport) {}

@@ -1,5 +1,6 @@
 package io.regionstore.launcher;
 
+import io.regionstore.coordination.Coordinator;
 import io.regionstore.fileservice.server.FileServer;
 import io.regionstore.gateway.Gateway;
 import io.regionstore.gateway.GatewaySettings;
@@ -24,6 +25,7 @@ import io.regionstore.security.AccessControl;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -40,6 +42,12 @@ public final class ServerProcess {
   private static final int FAILURE_STATUS = 1;
 
   private ServerProcess() {}
+
+  /** Returns the release of this build, from the manifest of its jar. */
+  public static String getVersion() {
+    return Objects.requireNonNullElse(
+        ServerProcess.class.getPackage().getImplementationVersion(), "(no jar)");
+  }
 
   /** Takes {@code ROLE CONFIGURATION_FILE}. */
   public static void main(String[] arguments) {
@@ -84,8 +92,10 @@ public final class ServerProcess {
     NodeIdentity identity = createIdentity(configuration);
     // Binding comes first, so that a second process with this configuration touches no data.
     Optional<AccessControl> accessControl = ProcessSecurity.listen(configuration, runtime);
+    var configurationSource = new ConfigurationSource(configuration, ServerProcess::haltWithError);
     Monitoring.Target target =
-        new RoleFactory(configuration, runtime, hooks).createRole(accessControl);
+        new RoleFactory(configuration, runtime, hooks, configurationSource)
+            .createRole(accessControl);
     EventLoop loop = target.loop();
     Service service = target.service();
     Service checkedService =
@@ -112,7 +122,14 @@ public final class ServerProcess {
             loop.execute(
                 () -> ProcessSecurity.startAccessControl(configuration, runtime, control)));
     loop.execute(
-        () -> startNodeHeartbeats(identity, configuration, target, checkedService, accessControl));
+        () ->
+            startNodeHeartbeats(
+                identity,
+                configuration,
+                configurationSource,
+                target,
+                checkedService,
+                accessControl));
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(() -> stopService(service, loop, runtime, stopTimeout), "shutdown"));
@@ -149,14 +166,16 @@ public final class ServerProcess {
   private static void startNodeHeartbeats(
       NodeIdentity identity,
       ServerConfiguration configuration,
+      ConfigurationSource configurationSource,
       Monitoring.Target target,
       Service service,
       Optional<AccessControl> accessControl) {
     EventLoop loop = target.loop();
     Transport transport = target.transport();
     Role role = configuration.role();
-    if (role == Role.COORDINATOR) {
-      NodeServices.serveHeartbeatTable(loop, transport);
+    if (target.service() instanceof Coordinator coordinator) {
+      NodeServices.serveHeartbeatTable(
+          loop, transport, () -> ConfigurationSource.readLocalRecord(coordinator));
       ProcessSecurity.serveProbes(transport);
     }
     List<Address> receivers =
@@ -168,10 +187,13 @@ public final class ServerProcess {
         transport,
         identity,
         service,
+        configurationSource.getReplica(),
+        () -> configurationSource.refreshRecord(target.service()),
         receivers,
         heartbeat -> {
           if (target.service() instanceof Gateway gateway) {
-            gateway.sendHeartbeat(heartbeat);
+            NodeServices.handleResponses(
+                gateway.sendHeartbeat(heartbeat), configurationSource.getReplica()::applyRecord);
           }
         });
   }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A row of {@code node list}, with what the active master knows of the process.
  *
+ * @param version empty if it is not known
  * @param totals null unless this is a region server that has joined
  * @param fileServer null unless this is a file server
  */
@@ -20,6 +21,8 @@ record ProcessView(
     String name,
     String role,
     String address,
+    String version,
+    int supportedFeatureLevel,
     NodeSummary.State state,
     String unreadyReason,
     @Nullable Long downMillis,
@@ -43,6 +46,8 @@ record ProcessView(
                   identity.getName(),
                   NodeRoles.formatRole(identity.getRole()),
                   identity.getAddress(),
+                  node.getRelease().getVersion(),
+                  node.getRelease().getSupportedFeatureLevel(),
                   node.getState(),
                   node.getUnreadyReason(),
                   node.hasDownMillis() ? node.getDownMillis() : null,

@@ -49,6 +49,7 @@ const PROCESS_COLUMNS = [
   defineColumn("Role", (process) => process.role),
   defineColumn("State", describeProcessState, "wrapped"),
   defineColumn("Address", (process) => process.address),
+  defineColumn("Version", (process) => process.version && `${process.version} (level ${process.supportedFeatureLevel})`),
   REGION_COUNT_COLUMN, SIZE_COLUMN, LOAD_COLUMN,
   defineColumn("Failure domain", ifReachable((server) => server.failureDomain)),
   defineNumberColumn("Replicas", ifReachable((server) => formatCount(server.replicaCount))),

@@ -6,9 +6,12 @@ import io.regionstore.launcher.AotCache;
 import io.regionstore.launcher.ClusterOptions;
 import io.regionstore.launcher.LocalCluster;
 import io.regionstore.launcher.ProcessStatus;
+import io.regionstore.launcher.RollingRestart;
+import io.regionstore.options.ParsingConverter;
 import io.regionstore.rpc.Address;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
@@ -20,12 +23,13 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "cluster",
-    description = "Start, inspect and stop a whole cluster on this machine.",
+    description = "Start, inspect, restart and stop a whole cluster on this machine.",
     footerHeading = "%nExample:%n",
     footer = "  regionstore cluster start",
     subcommands = {
       ClusterCommands.Start.class,
       ClusterCommands.Status.class,
+      ClusterCommands.Restart.class,
       ClusterCommands.Stop.class,
       ClusterCommands.RecordAotCache.class
     })
@@ -122,6 +126,41 @@ final class ClusterCommands {
                   + result.console()
                   + "\n"
                   + ResultFormats.formatTable(result.processes()));
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(
+      name = "restart",
+      description = {
+        "Restart every process of the local cluster in turn, with this command's release.",
+        "Each process stops only once 'node check-stop' allows it, so the cluster keeps serving."
+      },
+      footer = "  regionstore cluster restart --rolling")
+  static final class Restart extends DirectoryCommand {
+    @Option(
+        names = "--rolling",
+        required = true,
+        description =
+            "One process at a time. To restart all at once, use 'cluster stop' and 'cluster start'.")
+    boolean isRolling;
+
+    @Option(
+        names = "--wait",
+        paramLabel = "DURATION",
+        converter = ParsingConverter.ToDuration.class,
+        description =
+            "How long to wait until a process may stop, has exited, or is ready. Default: 10m.")
+    private Duration stepTimeout = Duration.ofMinutes(10);
+
+    @Override
+    public Integer call() throws IOException {
+      long startNanos = System.nanoTime();
+      new RollingRestart(LocalCluster.open(directory), stepTimeout, output::printProgress)
+          .restartProcesses();
+      output.printProgress(
+          "Restarted every process in %d s."
+              .formatted(TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos)));
       return ExitCode.OK;
     }
   }

@@ -2,6 +2,7 @@ package io.regionstore.cli;
 
 import io.regionstore.bench.BenchCommand;
 import io.regionstore.faulttest.FaultTestCommand;
+import io.regionstore.launcher.ServerProcess;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.io.BufferedWriter;
@@ -55,6 +56,7 @@ public final class Main {
           BackupCommands.class,
           NodeCommands.class,
           ClockCommands.class,
+          UpgradeCommands.class,
           CheckCommand.class,
           SecurityCommands.class,
           BenchCommand.class,
@@ -110,8 +112,7 @@ public final class Main {
     if (bench != null) {
       bench.addSubcommand(LocalBenchCommand.class);
     }
-    String version = Main.class.getPackage().getImplementationVersion();
-    commandLine.getCommandSpec().version("regionstore " + (version == null ? "(no jar)" : version));
+    commandLine.getCommandSpec().version("regionstore " + ServerProcess.getVersion());
     return commandLine
         .setExpandAtFiles(false) // A row key may start with @.
         .setPosixClusteredShortOptionsAllowed(false) // Or a key such as -hX would request help.

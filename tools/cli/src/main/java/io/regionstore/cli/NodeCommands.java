@@ -2,20 +2,26 @@ package io.regionstore.cli;
 
 import io.regionstore.client.NodeInfo;
 import io.regionstore.client.RegionStoreClient;
-import io.regionstore.runtime.StoreException;
+import io.regionstore.launcher.StopGate;
+import io.regionstore.options.ParsingConverter;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
     name = "node",
-    description = "List the server processes, and declare one permanently lost.",
+    description = "List the server processes, check whether one may stop, and declare one lost.",
     footerHeading = "%nExample:%n",
     footer = "  regionstore node list",
-    subcommands = {NodeCommands.ListNodes.class, NodeCommands.DeclareLost.class})
+    subcommands = {
+      NodeCommands.ListNodes.class,
+      NodeCommands.CheckStop.class,
+      NodeCommands.DeclareLost.class
+    })
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class NodeCommands {
   private NodeCommands() {}
@@ -30,6 +36,37 @@ final class NodeCommands {
       output.printTable(client.getAdmin().listNodes().stream().map(NodeResult::fromInfo).toList());
     }
   }
+
+  @Command(
+      name = "check-stop",
+      description = {
+        "Check whether the cluster keeps serving if a process stops now. Exit with 1 if not.",
+        "It reserves nothing, so stop one process at a time."
+      },
+      footer = "  regionstore node check-stop file-server-2 --wait 30m")
+  static final class CheckStop extends ClientCommand {
+    @Parameters(paramLabel = "NAME", description = "The name of the process, from 'node list'.")
+    private String nodeName;
+
+    @Option(
+        names = "--wait",
+        paramLabel = "DURATION",
+        converter = ParsingConverter.ToDuration.class,
+        description = "Wait up to this long until the process may stop. Default: check once.")
+    private Duration waitTimeout = Duration.ZERO;
+
+    @Override
+    void execute(RegionStoreClient client) {
+      List<String> reasons =
+          new StopGate(client).waitUntilSafeToStop(nodeName, waitTimeout, output::printProgress);
+      output.printResult(
+          new StopResult(nodeName, reasons.isEmpty(), reasons),
+          () -> nodeName + (reasons.isEmpty() ? " may stop now" : " must keep running"));
+      StopGate.checkNoReasons(nodeName, reasons);
+    }
+  }
+
+  record StopResult(String name, boolean mayStop, List<String> reasons) {}
 
   @Command(
       name = "declare-lost",
@@ -47,15 +84,10 @@ final class NodeCommands {
 
     @Override
     void execute(RegionStoreClient client) {
-      boolean isConfirmed =
-          confirmation
-              .askUser("Declare '%s' and its disk permanently lost?".formatted(nodeName))
-              .orElseThrow(
-                  () ->
-                      new ParameterException(
-                          command.commandLine(), "--yes is required when there is no terminal"));
-      StoreException.checkArgument(
-          isConfirmed, "not confirmed: node '" + nodeName + "' is unchanged");
+      confirmation.requireAgreement(
+          command,
+          "Declare '%s' and its disk permanently lost?".formatted(nodeName),
+          "node '" + nodeName + "'");
       client.getAdmin().declareNodeLost(nodeName);
     }
   }
@@ -65,6 +97,8 @@ final class NodeCommands {
       String role,
       String state,
       String address,
+      @Nullable String version,
+      @Nullable Integer supportedFeatureLevel,
       @Nullable Long downSeconds,
       boolean awaited,
       String unreadyReason) {
@@ -74,6 +108,8 @@ final class NodeCommands {
           node.role(),
           node.state(),
           node.address(),
+          node.version().isEmpty() ? null : node.version(),
+          node.version().isEmpty() ? null : node.supportedFeatureLevel(),
           node.downDuration().map(Duration::toSeconds).orElse(null),
           node.isAwaited(),
           node.unreadyReason());

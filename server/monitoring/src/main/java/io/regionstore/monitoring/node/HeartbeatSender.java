@@ -1,5 +1,7 @@
 package io.regionstore.monitoring.node;
 
+import io.regionstore.monitoring.configuration.ConfigurationReplica;
+import io.regionstore.protocol.ConfigurationRecord;
 import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.protocol.NodeMethods;
@@ -10,6 +12,7 @@ import io.regionstore.runtime.PeriodicTasks;
 import io.regionstore.runtime.Service;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -24,18 +27,22 @@ final class HeartbeatSender {
   private final EventLoop loop;
   private final NodeIdentity identity;
   private final Service service;
-
+  private final ConfigurationReplica configuration;
   private final Consumer<NodeHeartbeat> receiver;
   private final long startNanos;
   private NodeHeartbeat lastHeartbeat = NodeHeartbeat.getDefaultInstance();
   private long lastSendNanos;
 
   HeartbeatSender(
-      EventLoop loop, NodeIdentity identity, Service service, Consumer<NodeHeartbeat> receiver) {
-
+      EventLoop loop,
+      NodeIdentity identity,
+      Service service,
+      ConfigurationReplica configuration,
+      Consumer<NodeHeartbeat> receiver) {
     this.loop = loop;
     this.identity = identity;
     this.service = service;
+    this.configuration = configuration;
     this.receiver = receiver;
     startNanos = loop.getMonotonicNanos();
   }
@@ -43,16 +50,17 @@ final class HeartbeatSender {
   /**
    * Sends {@code heartbeat} to each of {@code addresses} once. The next one replaces a lost one.
    */
-  static void broadcastHeartbeat(
+  static List<CompletableFuture<ConfigurationRecord>> broadcastHeartbeat(
       Transport transport, List<Address> addresses, NodeHeartbeat heartbeat) {
-    for (Address address : addresses) {
-      var _ =
-          transport.call(
-              address,
-              NodeMethods.RECORD_NODE_HEARTBEAT,
-              heartbeat,
-              HeartbeatTable.HEARTBEAT_TIMEOUT);
-    }
+    return addresses.stream()
+        .map(
+            address ->
+                transport.call(
+                    address,
+                    NodeMethods.RECORD_NODE_HEARTBEAT,
+                    heartbeat,
+                    HeartbeatTable.HEARTBEAT_TIMEOUT))
+        .toList();
   }
 
   void start() {
@@ -66,6 +74,8 @@ final class HeartbeatSender {
         NodeHeartbeat.newBuilder()
             .setIdentity(identity)
             .setStartNanos(startNanos)
+            .setRelease(configuration.getRelease())
+            .setConfigurationRevision(configuration.getRecord().getRevision())
             .setSequenceNumber(lastHeartbeat.getSequenceNumber())
             .setUnreadyReason(NodeWaits.findUnreadyReason(service).orElse(""))
             .setHasInvalidCertificate(service.hasInvalidCertificate())

@@ -2,7 +2,7 @@ package io.regionstore.monitoring.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.ConfigurationRecord;
 import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.protocol.NodeHeartbeatList;
 import io.regionstore.protocol.NodeIdentity;
@@ -13,7 +13,7 @@ import io.regionstore.runtime.PeriodicTasks;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * A coordinator's newest heartbeat from each running node, in memory. Time is counted in ticks, so
@@ -30,16 +30,27 @@ final class HeartbeatTable {
   private final Map<NodeIdentity, Entry> entriesByIdentity = new LinkedHashMap<>();
   private long currentTick;
 
-  void start(EventLoop loop, Transport transport) {
-    transport.serve(NodeMethods.RECORD_NODE_HEARTBEAT, this::recordHeartbeat);
+  /** Returns the response to {@code heartbeat} of a receiver that has {@code record}. */
+  static ConfigurationRecord createResponse(NodeHeartbeat heartbeat, ConfigurationRecord record) {
+    return record.getRevision() == heartbeat.getConfigurationRevision()
+        ? ConfigurationRecord.getDefaultInstance()
+        : record;
+  }
+
+  void start(EventLoop loop, Transport transport, Supplier<ConfigurationRecord> recordSupplier) {
+    transport.serve(
+        NodeMethods.RECORD_NODE_HEARTBEAT,
+        heartbeat -> {
+          recordHeartbeat(heartbeat);
+          return completedFuture(createResponse(heartbeat, recordSupplier.get()));
+        });
     transport.serve(NodeMethods.LIST_NODE_HEARTBEATS, _ -> completedFuture(listHeartbeats()));
     PeriodicTasks.repeatAtInterval(loop, TICK_INTERVAL, () -> true, this::advanceTick);
   }
 
-  private CompletableFuture<Empty> recordHeartbeat(NodeHeartbeat heartbeat) {
+  private void recordHeartbeat(NodeHeartbeat heartbeat) {
     entriesByIdentity.put(
         heartbeat.getIdentity(), new Entry(heartbeat, currentTick + TIMEOUT_TICK_COUNT));
-    return completedFuture(Empty.getDefaultInstance());
   }
 
   private NodeHeartbeatList listHeartbeats() {

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.regionstore.coordination.CoordinatorAdmin;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.client.FileServiceClient;
+import io.regionstore.monitoring.configuration.ConfigurationStore;
 import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.protocol.NodeRecord;
 import io.regionstore.rpc.Address;
@@ -128,9 +129,13 @@ final class LossDeclarer {
     return declareFileServerLost(nodeName, effects)
         .thenCompose(
             isFileServer ->
+                deleteRelease(nodeName, effects)
+                    .thenApply(hadRelease -> isFileServer || hadRelease))
+        .thenCompose(
+            isKnown ->
                 effects.trackStep(
                     registry.updateRecords(
-                        records -> completedFuture(markLost(nodeName, records, isFileServer)))));
+                        records -> completedFuture(markLost(nodeName, records, isKnown)))));
   }
 
   /**
@@ -149,13 +154,23 @@ final class LossDeclarer {
         .whenComplete((_, _) -> fileService.close());
   }
 
+  /** Returns whether the node had registered a release, which would block a finalization. */
+  private CompletableFuture<Boolean> deleteRelease(String nodeName, EffectTracker effects) {
+    var store = new ConfigurationStore(context.coordinationStore());
+    return store
+        .readAllReleases()
+        .thenCompose(
+            releasesByName ->
+                releasesByName.containsKey(nodeName)
+                    ? effects.trackStep(store.deleteRelease(nodeName))
+                    : completedFuture(false));
+  }
+
   private static List<NodeRecord> markLost(
       String nodeName, List<NodeRecord> records, boolean isKnownElsewhere) {
     Predicate<NodeRecord> hasName = record -> record.getIdentity().getName().equals(nodeName);
     if (!isKnownElsewhere && records.stream().noneMatch(hasName)) {
-      throw new StoreException(
-          ErrorCode.NOT_FOUND,
-          "unknown node '%s': 'regionstore node list' prints the names".formatted(nodeName));
+      throw NodeQueries.createUnknownNodeError(nodeName);
     }
     return records.stream()
         .map(

@@ -115,6 +115,8 @@ record NodeInventory(Liveness liveness, List<NodeRecord> records, List<Member> m
     return NodeSummary.newBuilder()
         .setIdentity(heartbeat.getIdentity())
         .setState(heartbeat.getUnreadyReason().isEmpty() ? State.LIVE : State.UNREADY)
-        .setUnreadyReason(heartbeat.getUnreadyReason());
+        .setUnreadyReason(heartbeat.getUnreadyReason())
+        .setRelease(heartbeat.getRelease())
+        .setConfigurationRevision(heartbeat.getConfigurationRevision());
   }
 }

@@ -4,14 +4,18 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.coordination.CoordinatorAdmin;
 import io.regionstore.coordination.ProcessContext;
+import io.regionstore.monitoring.configuration.ConfigurationStore;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.NodeList;
 import io.regionstore.protocol.NodeMethods;
 import io.regionstore.protocol.NodeRecord;
 import io.regionstore.protocol.NodeRegistryRecord;
+import io.regionstore.protocol.NodeRole;
+import io.regionstore.protocol.NodeSummary;
 import io.regionstore.protocol.NodeWaitList;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -38,9 +42,45 @@ final class NodeQueries {
     this.coordinatorAdmin = coordinatorAdmin;
   }
 
+  static StoreException createUnknownNodeError(String nodeName) {
+    return new StoreException(
+        ErrorCode.NOT_FOUND,
+        "unknown node '%s': 'regionstore node list' prints the names".formatted(nodeName));
+  }
+
   CompletableFuture<NodeList> listNodes() {
     return fetchInventory()
-        .thenApply(inventory -> inventory.listNodes(context.environment().getWallClockMicros()));
+        .thenApply(inventory -> inventory.listNodes(context.environment().getWallClockMicros()))
+        .thenCompose(this::addStoredReleases);
+  }
+
+  /** Adds the last release of the nodes that are down, if the coordinators have a quorum. */
+  private CompletableFuture<NodeList> addStoredReleases(NodeList nodes) {
+    List<String> downNames =
+        nodes.getNodesList().stream()
+            .filter(node -> !node.hasRelease())
+            .map(node -> node.getIdentity().getName())
+            .toList();
+    boolean hasQuorum =
+        nodes.getNodesList().stream()
+            .anyMatch(
+                node ->
+                    node.getIdentity().getRole() == NodeRole.COORDINATOR
+                        && node.getState() == NodeSummary.State.LIVE);
+    if (downNames.isEmpty() || !hasQuorum) {
+      return completedFuture(nodes);
+    }
+    return tryRead(new ConfigurationStore(context.coordinationStore()).readReleases(downNames))
+        .thenApply(
+            releasesByName -> {
+              NodeList.Builder result = nodes.toBuilder();
+              for (NodeSummary.Builder node : result.getNodesBuilderList()) {
+                releasesByName
+                    .map(releases -> releases.get(node.getIdentity().getName()))
+                    .ifPresent(node::setRelease);
+              }
+              return result.build();
+            });
   }
 
   CompletableFuture<NodeWaitList> listWaits() {
@@ -68,7 +108,7 @@ final class NodeQueries {
 
   /** Fails with {@code UNAVAILABLE} for the first seconds after all coordinators have started. */
   CompletableFuture<NodeInventory> fetchInventory() {
-    CompletableFuture<Optional<List<NodeRecord>>> storedRecords = tryReadRecords();
+    CompletableFuture<Optional<List<NodeRecord>>> storedRecords = tryRead(registry.readRecords());
     CompletableFuture<List<CoordinatorAdmin.Member>> members = coordinatorAdmin.listMembers();
     return Liveness.fetchFromCoordinators(context)
         .thenCompose(
@@ -91,16 +131,14 @@ final class NodeQueries {
   }
 
   /** Returns nothing if the coordination store fails or is slow. */
-  private CompletableFuture<Optional<List<NodeRecord>>> tryReadRecords() {
-    var result = new CompletableFuture<Optional<List<NodeRecord>>>();
+  private <T> CompletableFuture<Optional<T>> tryRead(CompletableFuture<T> read) {
+    var result = new CompletableFuture<Optional<T>>();
     context
         .environment()
         .getEventLoop()
         .schedule(REGISTRY_READ_TIMEOUT, () -> result.complete(Optional.empty()));
     Futures.handleOutcome(
-        registry.readRecords(),
-        records -> result.complete(Optional.of(records)),
-        _ -> result.complete(Optional.empty()));
+        read, value -> result.complete(Optional.of(value)), _ -> result.complete(Optional.empty()));
     return result;
   }
 

@@ -6,21 +6,29 @@ import io.regionstore.coordination.CoordinatorAdmin;
 import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.master.Master;
+import io.regionstore.monitoring.configuration.ConfigurationReplica;
+import io.regionstore.monitoring.configuration.ConfigurationStore;
+import io.regionstore.monitoring.configuration.UpgradeAdmin;
 import io.regionstore.monitoring.history.ClusterHistory;
 import io.regionstore.monitoring.history.HistoryService;
 import io.regionstore.protocol.AdminMethods;
+import io.regionstore.protocol.ConfigurationRecord;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.protocol.NodeMethods;
+import io.regionstore.protocol.OperatorMethods;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.AuditLog;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Service;
 import io.regionstore.runtime.Settings;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Starts the parts of this package that a role runs. Each method runs on the event loop. */
 public final class NodeServices {
@@ -28,29 +36,54 @@ public final class NodeServices {
 
   /**
    * Reports the status of {@code service} to the RPC addresses {@code receivers} and to {@code
-   * forwarder}, until the process exits.
+   * forwarder}, until the process exits. Calls {@code configurationRefresher} if a receiver has
+   * another revision than {@code configuration}.
    */
   public static void startHeartbeats(
       EventLoop loop,
       Transport transport,
       NodeIdentity identity,
       Service service,
+      ConfigurationReplica configuration,
+      Runnable configurationRefresher,
       List<Address> receivers,
       Consumer<NodeHeartbeat> forwarder) {
     new HeartbeatSender(
             loop,
             identity,
             service,
+            configuration,
             heartbeat -> {
-              HeartbeatSender.broadcastHeartbeat(transport, receivers, heartbeat);
+              handleResponses(
+                  HeartbeatSender.broadcastHeartbeat(transport, receivers, heartbeat),
+                  _ -> configurationRefresher.run());
               forwarder.accept(heartbeat);
             })
         .start();
   }
 
-  /** Makes a coordinator collect the heartbeats. */
-  public static void serveHeartbeatTable(EventLoop loop, Transport transport) {
-    new HeartbeatTable().start(loop, transport);
+  /**
+   * Passes those {@code responses} to a heartbeat that carry a record to {@code recordConsumer}.
+   */
+  public static void handleResponses(
+      List<CompletableFuture<ConfigurationRecord>> responses,
+      Consumer<ConfigurationRecord> recordConsumer) {
+    for (CompletableFuture<ConfigurationRecord> response : responses) {
+      Futures.handleOutcome(
+          response,
+          record -> {
+            if (record.getRevision() != 0) {
+              recordConsumer.accept(record);
+            }
+          },
+          _ -> {});
+    }
+  }
+
+  /** Makes a coordinator collect the heartbeats, and respond from {@code recordSupplier}. */
+  public static void serveHeartbeatTable(
+      EventLoop loop, Transport transport, Supplier<ConfigurationRecord> recordSupplier) {
+    new HeartbeatTable().start(loop, transport, recordSupplier);
   }
 
   /**
@@ -58,7 +91,10 @@ public final class NodeServices {
    * master also fills {@code history}.
    */
   public static void serveAdminMethods(
-      ProcessContext context, Service service, ClusterHistory history) {
+      ProcessContext context,
+      Service service,
+      ConfigurationReplica configuration,
+      ClusterHistory history) {
     Transport transport = context.transport();
     var registry = new NodeRegistry(context.coordinationStore());
     var coordinatorAdmin =
@@ -67,6 +103,11 @@ public final class NodeServices {
     var declarer = new LossDeclarer(context, registry, queries, coordinatorAdmin);
     transport.serve(AdminMethods.LIST_NODES, _ -> queries.listNodes());
     transport.serve(AdminMethods.LIST_NODE_WAITS, _ -> queries.listWaits());
+    var stopChecker = new StopChecker(context, queries);
+    transport.serve(
+        OperatorMethods.CHECK_NODE_STOP, request -> stopChecker.checkStop(request.getName()));
+    var configurationStore = new ConfigurationStore(context.coordinationStore());
+    new UpgradeAdmin(configurationStore, queries::listNodes).serveMethods(transport);
     transport.serve(
         AdminMethods.DECLARE_NODE_LOST,
         AuditLog.wrapHandler(
@@ -78,9 +119,11 @@ public final class NodeServices {
     transport.serve(
         NodeMethods.RECORD_NODE_HEARTBEAT,
         heartbeat -> {
-          HeartbeatSender.broadcastHeartbeat(
-              transport, listCoordinatorRpcAddresses(context.settings()), heartbeat);
-          return completedFuture(Empty.getDefaultInstance());
+          var _ =
+              HeartbeatSender.broadcastHeartbeat(
+                  transport, listCoordinatorRpcAddresses(context.settings()), heartbeat);
+          return completedFuture(
+              HeartbeatTable.createResponse(heartbeat, configuration.getRecord()));
         });
     if (service instanceof Master master) {
       transport.serve(

@@ -8,16 +8,25 @@ import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.server.FileServer;
 import io.regionstore.master.Master;
+import io.regionstore.monitoring.configuration.ConfigurationReplica;
+import io.regionstore.monitoring.configuration.ConfigurationStore;
+import io.regionstore.monitoring.configuration.RegisteringStore;
 import io.regionstore.monitoring.history.ClusterHistory;
+import io.regionstore.protocol.ConfigurationRecord;
 import io.regionstore.protocol.NodeIdentity;
+import io.regionstore.protocol.NodeRelease;
 import io.regionstore.protocol.NodeRole;
 import io.regionstore.protocol.NodeRoles;
 import io.regionstore.regionserver.RegionServer;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Feature;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Service;
 import io.regionstore.runtime.Settings;
+import io.regionstore.runtime.StoreException;
 import io.regionstore.simulation.SimulatedDisk;
 import io.regionstore.simulation.SimulatedProcess;
 import io.regionstore.simulation.Simulation;
@@ -70,8 +79,17 @@ abstract class NodeClusterFixture {
 
   final Set<String> invalidCertificateNames = new HashSet<>();
 
+  final Map<String, ConfigurationReplica> configurationsByName = new HashMap<>();
+  final Map<String, StoreException> refusalsByName = new HashMap<>();
+
+  /**
+   * The feature level that the nodes which start next support. Their version is "release-LEVEL".
+   */
+  int supportedLevel = Feature.SUPPORTED_LEVEL;
+
   RegionStoreClient client;
   AsyncAdmin admin;
+  private Transport clientTransport;
   private boolean hasQuorum = true;
 
   @BeforeEach
@@ -82,6 +100,7 @@ abstract class NodeClusterFixture {
         ClientOptions.forSeeds(List.of(Simulation.getDefaultAddress("region-server-1")));
     client = RegionStoreClient.create(context.environment(), context.transport(), options);
     admin = client.getAsyncAdmin();
+    clientTransport = context.transport();
     runForSeconds(5);
   }
 
@@ -104,7 +123,18 @@ abstract class NodeClusterFixture {
         role == NodeRole.COORDINATOR ? CoordinatorSettings.getRpcAddress(address) : address;
     SimulatedProcess process = simulation.startProcess(serverName, rpcAddress, SETTINGS);
     processesByName.put(nodeName, process);
-    ProcessContext context = process.getContext();
+    ConfigurationReplica configuration = createConfiguration(nodeName);
+    ProcessContext plainContext = process.getContext();
+    var store = new RegisteringStore(plainContext.coordinationStore(), serverName, configuration);
+    var context =
+        new ProcessContext(
+            serverName,
+            rpcAddress,
+            plainContext.settings(),
+            plainContext.environment(),
+            plainContext.transport(),
+            store,
+            configuration.getFeatures());
     EventLoop loop = context.environment().getEventLoop();
     Service service =
         switch (role) {
@@ -128,11 +158,11 @@ abstract class NodeClusterFixture {
     }
     Futures.logFailure(service.start(), "starting " + nodeName);
     if (role == NodeRole.COORDINATOR) {
-      NodeServices.serveHeartbeatTable(loop, context.transport());
+      NodeServices.serveHeartbeatTable(loop, context.transport(), this::readConfigurationRecord);
     } else if (NodeRoles.hostsRegions(role)) {
       var history = new ClusterHistory(context.environment()::getWallClockMicros);
       historiesByName.put(nodeName, history);
-      NodeServices.serveAdminMethods(context, service, history);
+      NodeServices.serveAdminMethods(context, service, configuration, history);
     }
     NodeServices.startHeartbeats(
         loop,
@@ -143,10 +173,39 @@ abstract class NodeClusterFixture {
             .setAddress(address.toString())
             .build(),
         service,
+        configuration,
+        role == NodeRole.COORDINATOR || role == NodeRole.GATEWAY
+            ? () -> configuration.applyRecord(readConfigurationRecord())
+            : store::refreshRecord,
         role == NodeRole.GATEWAY
             ? List.of(Simulation.getDefaultAddress("master-1"))
             : NodeServices.listCoordinatorRpcAddresses(SETTINGS),
         _ -> {});
+  }
+
+  ConfigurationReplica createConfiguration(String nodeName) {
+    var configuration =
+        new ConfigurationReplica(
+            NodeRelease.newBuilder()
+                .setVersion("release-" + supportedLevel)
+                .setSupportedFeatureLevel(supportedLevel)
+                .build(),
+            refusal -> refusalsByName.put(nodeName, refusal));
+    configurationsByName.put(nodeName, configuration);
+    return configuration;
+  }
+
+  ConfigurationRecord readConfigurationRecord() {
+    return simulation
+        .getCoordination()
+        .read(ConfigurationStore.PATH)
+        .map(stored -> ConfigurationStore.parseRecord(stored.value()))
+        .orElse(ConfigurationRecord.getDefaultInstance());
+  }
+
+  <Q, R> CompletableFuture<R> callSeed(RpcMethod<Q, R> method, Q request) {
+    return clientTransport.call(
+        Simulation.getDefaultAddress("region-server-1"), method, request, Duration.ofSeconds(15));
   }
 
   void removeQuorum() {

@@ -1,0 +1,20 @@
+package io.regionstore.client;
+
+import io.regionstore.rpc.RpcMethod;
+
+/**
+ * What the command line needs of a client beyond {@link RegionStoreClient}. It is no API for
+ * applications, and may change in any release.
+ */
+public interface OperatorClient extends RegionStoreClient {
+  /** {@code client} must come from a factory method of {@link RegionStoreClient}. */
+  static OperatorClient fromClient(RegionStoreClient client) {
+    return (OperatorClient) client;
+  }
+
+  /** Calls a read-only {@code method} of any master or region server, with retries, and blocks. */
+  <Q, R> R readFromAnyServer(RpcMethod<Q, R> method, Q request);
+
+  /** As {@link #readFromAnyServer}, for an idempotent change. */
+  <Q, R> R writeToAnyServer(RpcMethod<Q, R> method, Q request);
+}

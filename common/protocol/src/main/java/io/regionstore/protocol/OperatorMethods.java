@@ -1,0 +1,20 @@
+package io.regionstore.protocol;
+
+import io.regionstore.rpc.RpcMethod;
+
+/**
+ * The calls that upgrade, restart and reconfigure a running cluster. Every master and region server
+ * serves them, and each is safe to repeat.
+ */
+public final class OperatorMethods {
+  public static final RpcMethod<Empty, UpgradeStatus> GET_UPGRADE_STATUS =
+      AdminMethods.defineMethod(130, "GetUpgradeStatus", Empty.parser(), UpgradeStatus.parser());
+  public static final RpcMethod<Empty, ConfigurationRecord> FINALIZE_UPGRADE =
+      AdminMethods.defineMethod(
+          131, "FinalizeUpgrade", Empty.parser(), ConfigurationRecord.parser());
+  public static final RpcMethod<CheckNodeStopRequest, NodeStopCheck> CHECK_NODE_STOP =
+      AdminMethods.defineMethod(
+          132, "CheckNodeStop", CheckNodeStopRequest.parser(), NodeStopCheck.parser());
+
+  private OperatorMethods() {}
+}

@@ -1,0 +1,123 @@
+package io.regionstore.monitoring.node;
+
+import io.regionstore.coordination.CoordinatorSettings;
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.catalog.FileRecords;
+import io.regionstore.protocol.NodeHeartbeat;
+import io.regionstore.protocol.NodeIdentity;
+import io.regionstore.protocol.NodeRole;
+import io.regionstore.protocol.NodeRoles;
+import io.regionstore.protocol.NodeStopCheck;
+import io.regionstore.protocol.NodeSummary;
+import io.regionstore.runtime.Futures;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * Decides from the heartbeats whether enough other nodes are ready for one to stop. The heartbeat
+ * of a node that has just stopped is still listed, so a node counts only if it sends another during
+ * the check. Confined to the event loop.
+ */
+final class StopChecker {
+  private static final Duration OBSERVATION_PERIOD =
+      HeartbeatSender.HEARTBEAT_INTERVAL.plusMillis(500);
+
+  private final ProcessContext context;
+  private final NodeQueries queries;
+
+  StopChecker(ProcessContext context, NodeQueries queries) {
+    this.context = context;
+    this.queries = queries;
+  }
+
+  /** Fails with {@code NOT_FOUND} if no node has the name {@code nodeName}. */
+  CompletableFuture<NodeStopCheck> checkStop(String nodeName) {
+    return observeReadyNames()
+        .thenCompose(
+            readyNames ->
+                queries
+                    .listNodes()
+                    .thenApply(nodes -> evaluateStop(nodeName, nodes.getNodesList(), readyNames)));
+  }
+
+  private CompletableFuture<Set<String>> observeReadyNames() {
+    return Liveness.fetchFromCoordinators(context)
+        .thenCompose(
+            earlier ->
+                Futures.sleep(context.environment().getEventLoop(), OBSERVATION_PERIOD)
+                    .thenCompose(_ -> Liveness.fetchFromCoordinators(context))
+                    .thenApply(
+                        later ->
+                            later.heartbeatsByName().keySet().stream()
+                                .filter(later::isReady)
+                                .filter(
+                                    name ->
+                                        getSequenceNumber(later, name)
+                                            > getSequenceNumber(earlier, name))
+                                .collect(Collectors.toSet())));
+  }
+
+  private static long getSequenceNumber(Liveness liveness, String nodeName) {
+    return liveness
+        .heartbeatsByName()
+        .getOrDefault(nodeName, NodeHeartbeat.getDefaultInstance())
+        .getSequenceNumber();
+  }
+
+  private NodeStopCheck evaluateStop(
+      String nodeName, List<NodeSummary> nodes, Set<String> readyNames) {
+    NodeSummary target =
+        nodes.stream()
+            .filter(node -> node.getIdentity().getName().equals(nodeName))
+            .findFirst()
+            .orElseThrow(() -> NodeQueries.createUnknownNodeError(nodeName));
+    NodeStopCheck.Builder check = NodeStopCheck.newBuilder().setNode(target);
+    if (target.getState() == NodeSummary.State.DOWN) {
+      return check.build();
+    }
+    for (NodeRole role : NodeRole.values()) {
+      List<String> otherNames =
+          nodes.stream()
+              .map(NodeSummary::getIdentity)
+              .filter(node -> node.getRole() == role && !node.getName().equals(nodeName))
+              .map(NodeIdentity::getName)
+              .toList();
+      List<String> unreadyNames =
+          otherNames.stream().filter(name -> !readyNames.contains(name)).toList();
+      int readyCount = otherNames.size() - unreadyNames.size();
+      int requiredCount =
+          computeRequiredCount(role, target.getIdentity().getRole(), otherNames.size());
+      if (readyCount < requiredCount) {
+        check.addReasons(
+            "%d other %s processes are ready, and %d must be%s"
+                .formatted(
+                    readyCount,
+                    NodeRoles.formatRole(role),
+                    requiredCount,
+                    unreadyNames.isEmpty()
+                        ? ""
+                        : " (not ready: " + String.join(", ", unreadyNames) + ")"));
+      }
+    }
+    return check.build();
+  }
+
+  /** Returns how many of the {@code otherCount} nodes of {@code role} must be ready. */
+  private int computeRequiredCount(NodeRole role, NodeRole stoppingRole, int otherCount) {
+    return switch (role) {
+      case COORDINATOR -> context.settings().get(CoordinatorSettings.COORDINATORS).size() / 2 + 1;
+      case MASTER -> 1;
+      // Any two file servers may share a log segment, which needs two of its three replicas.
+      case FILE_SERVER ->
+          role == stoppingRole
+              ? Math.max(otherCount, FileRecords.WRITE_QUORUM)
+              : FileRecords.WRITE_QUORUM;
+      case REGION_SERVER -> role == stoppingRole ? 1 : 0;
+      case GATEWAY -> role == stoppingRole ? Math.min(otherCount, 1) : 0;
+      case NODE_ROLE_UNSPECIFIED, UNRECOGNIZED -> 0;
+    };
+  }
+}

@@ -1,0 +1,66 @@
+package io.regionstore.monitoring.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.protocol.CheckNodeStopRequest;
+import io.regionstore.protocol.NodeStopCheck;
+import io.regionstore.protocol.OperatorMethods;
+import io.regionstore.runtime.ErrorCode;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class StopCheckerTest extends NodeClusterFixture {
+  @Test
+  void allowsStopOfAnyNodeOfHealthyCluster() {
+    assertThat(NODE_NAMES).flatMap(this::listReasons).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "coordinator-1, coordinator-2, '1 other coordinator processes are ready, and 2 must be'",
+    "file-server-1, file-server-2, '2 other file-server processes are ready, and 3 must be'",
+    "master-1, master-2, '0 other master processes are ready, and 1 must be'",
+    "region-server-1, region-server-2, '0 other region-server processes are ready, and 1 must be'"
+  })
+  void refusesStopWhileHeartbeatOfStoppedPeerIsStillListed(
+      String nodeName, String peerName, String expectedReason) {
+    killNode(peerName);
+
+    assertThat(listReasons(nodeName))
+        .containsExactly(expectedReason + " (not ready: " + peerName + ")");
+
+    runForSeconds(5);
+    assertThat(listReasons(peerName)).isEmpty();
+    startNode(peerName);
+    runForSeconds(5);
+    assertThat(listReasons(nodeName)).isEmpty();
+  }
+
+  @Test
+  void ignoresFileServerThatIsDeclaredLost() {
+    killNode("file-server-4");
+    await(admin.declareNodeLost("file-server-4"));
+
+    assertThat(listReasons("file-server-1")).isEmpty();
+  }
+
+  @Test
+  void rejectsUnknownName() {
+    assertThat(simulation.awaitFailure(checkStop("nobody"), Duration.ofMinutes(1)).getCode())
+        .isEqualTo(ErrorCode.NOT_FOUND);
+  }
+
+  private List<String> listReasons(String nodeName) {
+    return await(checkStop(nodeName)).getReasonsList();
+  }
+
+  private CompletableFuture<NodeStopCheck> checkStop(String nodeName) {
+    return callSeed(
+        OperatorMethods.CHECK_NODE_STOP,
+        CheckNodeStopRequest.newBuilder().setName(nodeName).build());
+  }
+}
