@@ -292,6 +292,10 @@ final class ClientConnection extends Connection {
     if (callId == WireFormat.CONTROL_CALL_ID) {
       if (type == WireFormat.RESPONSE && errorNumber == WireFormat.REPORT_PROGRESS) {
         restartTimeoutsFrom(WireFormat.LONG_CODEC.decode(body));
+      } else if (type == WireFormat.ERROR && tls != null && tls.hasServerCredential()) {
+        // This precedes every response, so a gateway learns of no server to which it could send a
+        // table call.
+        close("the server runs release 0.2.0 or earlier, and would ignore the stated caller");
       } else {
         finishClockProbe(type, body);
       }

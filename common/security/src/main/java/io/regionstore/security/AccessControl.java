@@ -2,6 +2,7 @@ package io.regionstore.security;
 
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.CoordinatorSettings;
+import io.regionstore.coordination.PolicyRefresher;
 import io.regionstore.rpc.CallGuard;
 import io.regionstore.rpc.CallerIdentity;
 import io.regionstore.rpc.Credential;
@@ -9,7 +10,6 @@ import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.PeriodicTasks;
-import io.regionstore.runtime.PolicyRefresher;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
 import java.nio.file.Path;

@@ -1,13 +1,15 @@
 package io.regionstore.security;
 
+import io.regionstore.coordination.PolicyRefresher;
+import io.regionstore.coordination.ProcessContext;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.PeriodicTasks;
-import io.regionstore.runtime.PolicyRefresher;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,12 +29,13 @@ final class PolicyReader implements PolicyRefresher {
   private final PolicyStore store;
   private final Duration refreshInterval;
   private final Consumer<Policy> listener;
+  private final AtomicLong readCount = new AtomicLong();
 
   /** When the read whose result is in force started. */
   private volatile long adoptedReadNanos;
 
   // Confined to the event loop.
-  private long readCount;
+
   private long adoptedReadNumber;
   private boolean isFailing;
   private CompletableFuture<?> sharedRead = Futures.completedVoid();
@@ -65,10 +68,10 @@ final class PolicyReader implements PolicyRefresher {
   }
 
   @Override
-  public CompletableFuture<Void> refreshPolicy(EventLoop callerLoop) {
-    return Futures.invokeOn(loop, this::readPolicy)
+  public CompletableFuture<Void> refreshPolicy(ProcessContext context) {
+    return readPolicy(new PolicyStore(context.coordinationStore()))
         .thenRun(() -> {})
-        .whenCompleteAsync((_, _) -> {}, callerLoop);
+        .whenCompleteAsync((_, _) -> {}, context.environment().getEventLoop());
   }
 
   /**
@@ -97,11 +100,16 @@ final class PolicyReader implements PolicyRefresher {
 
   /** Called on the loop. */
   CompletableFuture<Policy> readPolicy() {
-    long readNumber = ++readCount;
+    return readPolicy(store);
+  }
+
+  /** Called on the loop of {@code source}. */
+  private CompletableFuture<Policy> readPolicy(PolicyStore source) {
+    long readNumber = readCount.incrementAndGet();
     long startNanos = loop.getMonotonicNanos();
-    return store
+    return source
         .readPolicy()
-        .whenComplete(
+        .whenCompleteAsync(
             (policy, failure) -> {
               if (failure != null && !isFailing) {
                 LOGGER.warn("Cannot refresh the rights: {}", Futures.unwrap(failure).getMessage());
@@ -112,7 +120,8 @@ final class PolicyReader implements PolicyRefresher {
                 adoptedReadNumber = readNumber;
                 adoptedReadNanos = startNanos;
               }
-            });
+            },
+            loop);
   }
 
   private CompletableFuture<?> joinNextRead() {

@@ -1,5 +1,6 @@
 package io.regionstore.master;
 
+import io.regionstore.coordination.PolicyRefresher;
 import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.fileservice.repair.FileRepairer;
 import io.regionstore.log.LogService;
@@ -13,7 +14,6 @@ import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.LocateResponse;
 import io.regionstore.runtime.Failpoint;
-import io.regionstore.runtime.PolicyRefresher;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -139,7 +139,7 @@ final class ActiveMaster {
                     .thenCombine(
                         // The predecessor is fenced, so it confirms no change that this read
                         // misses.
-                        term.retry(() -> policyRefresher.refreshPolicy(term.getLoop())),
+                        term.retry(() -> policyRefresher.refreshPolicy(term.getContext())),
                         (publisher, _) ->
                             new ActiveMaster(
                                 term,

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.Message;
+import io.regionstore.coordination.PolicyRefresher;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.coordination.WallClockService;
 import io.regionstore.protocol.AdminMethods;
@@ -20,7 +21,6 @@ import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.MetricSink;
-import io.regionstore.runtime.PolicyRefresher;
 import io.regionstore.runtime.Service;
 import java.util.List;
 import java.util.Optional;

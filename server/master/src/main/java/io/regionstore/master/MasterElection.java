@@ -2,6 +2,7 @@ package io.regionstore.master;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.regionstore.coordination.PolicyRefresher;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.FileService;
 import io.regionstore.fileservice.client.FileServiceClient;
@@ -16,7 +17,6 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
-import io.regionstore.runtime.PolicyRefresher;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

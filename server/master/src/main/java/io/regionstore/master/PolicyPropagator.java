@@ -1,10 +1,10 @@
 package io.regionstore.master;
 
 import com.google.protobuf.UInt64Value;
+import io.regionstore.coordination.PolicyRefresher;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.Empty;
 import io.regionstore.runtime.Futures;
-import io.regionstore.runtime.PolicyRefresher;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -23,7 +23,7 @@ record PolicyPropagator(
   /** Fails with a transient error if a server has neither read the policy nor been fenced. */
   CompletableFuture<Empty> propagatePolicy() {
     return refresher
-        .refreshPolicy(term.getLoop())
+        .refreshPolicy(term.getContext())
         .thenCompose(_ -> store.probe())
         .thenCompose(
             _ ->

@@ -3,6 +3,7 @@ package io.regionstore.regionserver;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.regionstore.coordination.PolicyRefresher;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.coordination.WallClockService;
 import io.regionstore.fileservice.client.FileServiceClient;
@@ -35,7 +36,6 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.MetricSink;
 import io.regionstore.runtime.OutageProbe;
 import io.regionstore.runtime.PeriodicTasks;
-import io.regionstore.runtime.PolicyRefresher;
 import io.regionstore.runtime.Service;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
@@ -306,14 +306,14 @@ public final class RegionServer implements Service {
               membership = new Joining(response.getServerId());
               // No change of rights before the registration has waited for this incarnation.
               return policyRefresher
-                  .refreshPolicy(process.environment().getEventLoop())
+                  .refreshPolicy(process)
                   .thenCompose(_ -> logService.createLog(response.getServerId()));
             });
   }
 
   private CompletableFuture<Void> refreshPolicy(long serverId) {
     var _ = getIncarnation(serverId); // Another process at the same address must not confirm.
-    return policyRefresher.refreshPolicy(process.environment().getEventLoop());
+    return policyRefresher.refreshPolicy(process);
   }
 
   private void startHost(WriteAheadLog log) {

@@ -1,12 +1,12 @@
 package io.regionstore.regionserver;
 
+import io.regionstore.coordination.PolicyRefresher;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.region.ProcessBudgets;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.MetricSink;
 import io.regionstore.runtime.PeriodicTasks;
-import io.regionstore.runtime.PolicyRefresher;
 import io.regionstore.runtime.Service;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -16,6 +16,7 @@ import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,25 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The node commands, and the waits that they report. */
 class NodeServicesTest extends NodeClusterFixture {
+  @Test
+  void dropsDisplacedRecordOfEarlierRelease() {
+    var registry =
+        new NodeRegistry(processesByName.get("master-1").getContext().coordinationStore());
+    NodeRecord displaced =
+        NodeRecord.newBuilder()
+            .setIdentity(NodeIdentity.newBuilder().setName("gateway-9").setRole(NodeRole.GATEWAY))
+            .setIsDisplaced(true)
+            .build();
+
+    await(
+        registry.updateRecords(
+            records ->
+                CompletableFuture.completedFuture(
+                    Stream.concat(records.stream(), Stream.of(displaced)).toList())));
+
+    assertThat(listNodeNames()).containsExactlyElementsOf(NODE_NAMES);
+  }
+
   @Test
   void listsEveryRoleInOrder() {
     startNode("gateway-1");
