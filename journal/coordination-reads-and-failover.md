@@ -61,3 +61,10 @@ mode, which we now turn off, and the upgrade of local sessions, which are off. T
 
 With these precautions, the same trials gave 1.30, 0.66 and 0.65 s for a killed leader and 1.98, 1.93 and
 1.87 s for a paused one, and no stale read in 16,498.
+
+## The rollover of the zxid
+
+Each read uses one of the 2^32 transaction ids of an epoch, so at 1,000 a second the counter ends after 50 days. The leader then resigns, and the next epoch starts at 0.
+With ZooKeeper's `testingonly.initialZxid`, every epoch had 1,000 ids left during `bench fleet --rate 3000 --vehicles 4000 --duration 60s`, on 4 CPUs that another cluster shared.
+The logs show four rollovers. No read, write or split failed, the audit found no violation, the longest split stall was 174 ms, and no coordinator exited or replaced its data.
+ZooKeeper logs each as a "Severe unrecoverable error". No code changed. `ZxidRolloverTest` repeats this with 16 writers and a restart.
