@@ -6,8 +6,6 @@ import com.google.protobuf.Empty;
 import io.regionstore.coordination.CoordinatorMessages.MemberReport;
 import io.regionstore.coordination.CoordinatorMessages.MemberRequest;
 import io.regionstore.rpc.Address;
-import io.regionstore.rpc.RpcMethod;
-import io.regionstore.rpc.TrafficClass;
 import io.regionstore.rpc.Transport;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,21 +14,14 @@ import java.util.stream.IntStream;
 
 /** A member's side of {@link CoordinatorAdmin}. Confined to the event loop. */
 record AdminHandlers(Ensemble ensemble, DiskEpochFile diskEpochs, PeerExchange peers) {
-  static final RpcMethod<Empty, MemberReport> GET_REPORT =
-      RpcMethod.ofProtobuf(
-          401, "GetMemberReport", TrafficClass.CONTROL, Empty.parser(), MemberReport.parser());
-  static final RpcMethod<MemberRequest, Empty> VALIDATE_DECLARATION =
-      RpcMethod.ofProtobuf(
-          402, "ValidateDeclaration", TrafficClass.CONTROL, MemberRequest.parser(), Empty.parser());
-  static final RpcMethod<MemberRequest, Empty> STORE_DECLARATION =
-      RpcMethod.ofProtobuf(
-          403, "StoreDeclaration", TrafficClass.CONTROL, MemberRequest.parser(), Empty.parser());
-
   void serveMethods(Transport transport, Supplier<MemberReport> reportSupplier) {
-    transport.serve(GET_REPORT, _ -> CompletableFuture.completedFuture(reportSupplier.get()));
-    transport.serve(VALIDATE_DECLARATION, request -> validateDeclaration(getPeerIndex(request)));
     transport.serve(
-        STORE_DECLARATION,
+        CoordinatorAdmin.GET_REPORT, _ -> CompletableFuture.completedFuture(reportSupplier.get()));
+    transport.serve(
+        CoordinatorAdmin.VALIDATE_DECLARATION,
+        request -> validateDeclaration(getPeerIndex(request)));
+    transport.serve(
+        CoordinatorAdmin.STORE_DECLARATION,
         request ->
             diskEpochs
                 .declareLost(getPeerIndex(request))

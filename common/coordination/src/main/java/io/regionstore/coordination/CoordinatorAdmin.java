@@ -5,6 +5,7 @@ import io.regionstore.coordination.CoordinatorMessages.MemberReport;
 import io.regionstore.coordination.CoordinatorMessages.MemberRequest;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.TrafficClass;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.EffectTracker;
 import io.regionstore.runtime.ErrorCode;
@@ -22,8 +23,22 @@ import java.util.stream.Stream;
  * a ZooKeeper session nor a quorum. Confined to the event loop of its transport.
  */
 public final class CoordinatorAdmin {
+  public static final RpcMethod<Empty, MemberReport> GET_REPORT =
+      RpcMethod.ofProtobuf(
+          401, "GetMemberReport", TrafficClass.CONTROL, Empty.parser(), MemberReport.parser());
+  public static final RpcMethod<MemberRequest, Empty> VALIDATE_DECLARATION =
+      RpcMethod.ofProtobuf(
+          402, "ValidateDeclaration", TrafficClass.CONTROL, MemberRequest.parser(), Empty.parser());
+  public static final RpcMethod<MemberRequest, Empty> STORE_DECLARATION =
+      RpcMethod.ofProtobuf(
+          403, "StoreDeclaration", TrafficClass.CONTROL, MemberRequest.parser(), Empty.parser());
+
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration REQUEST_TIMEOUT = PeerExchange.CALL_TIMEOUT.plus(REPORT_TIMEOUT);
+
+  /** The timeout of a call between members, one of which precedes a validation's response. */
+  public static final Duration PEER_CALL_TIMEOUT = Duration.ofSeconds(3);
+
+  private static final Duration REQUEST_TIMEOUT = PEER_CALL_TIMEOUT.plus(REPORT_TIMEOUT);
 
   /**
    * The state of one coordinator.
@@ -91,11 +106,11 @@ public final class CoordinatorAdmin {
             .setAddress(getMember(name, members).address().toString())
             .build();
     // One stored declaration spreads to all members, so all must agree before any stores it.
-    return callMembers(reachableMembers, AdminHandlers.VALIDATE_DECLARATION, request)
+    return callMembers(reachableMembers, VALIDATE_DECLARATION, request)
         .thenCompose(
             _ ->
                 EffectTracker.reportFailureAsUnknown(
-                    callMembers(reachableMembers, AdminHandlers.STORE_DECLARATION, request)));
+                    callMembers(reachableMembers, STORE_DECLARATION, request)));
   }
 
   private static Member getMember(String name, List<Member> members) {
@@ -114,7 +129,7 @@ public final class CoordinatorAdmin {
       List<Member> members, RpcMethod<MemberRequest, Empty> method, MemberRequest request) {
     return Futures.awaitAll(
         members.stream()
-            .map(member -> Ensemble.getTransportAddress(member.address()))
+            .map(member -> CoordinatorSettings.getRpcAddress(member.address()))
             .map(address -> transport.call(address, method, request, REQUEST_TIMEOUT))
             .toList());
   }
@@ -122,8 +137,8 @@ public final class CoordinatorAdmin {
   private CompletableFuture<Optional<MemberReport>> fetchReport(Address address, Duration timeout) {
     return transport
         .call(
-            Ensemble.getTransportAddress(address),
-            AdminHandlers.GET_REPORT,
+            CoordinatorSettings.getRpcAddress(address),
+            GET_REPORT,
             Empty.getDefaultInstance(),
             timeout)
         .thenApply(

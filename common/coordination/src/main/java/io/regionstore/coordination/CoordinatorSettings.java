@@ -31,10 +31,12 @@ public final class CoordinatorSettings {
 
   public static final List<Setting<?>> ALL = List.of(COORDINATORS, FAILURE_TIMEOUT, JOIN_TIMEOUT);
 
+  public static final int RPC_PORT_OFFSET = 3;
+
   private CoordinatorSettings() {}
 
   /** Returns where the coordinator at {@code clientAddress} serves remote calls. */
   public static Address getRpcAddress(Address clientAddress) {
-    return Ensemble.getTransportAddress(clientAddress);
+    return new Address(clientAddress.host(), clientAddress.port() + RPC_PORT_OFFSET);
   }
 }

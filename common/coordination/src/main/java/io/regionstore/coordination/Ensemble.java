@@ -14,7 +14,6 @@ import java.util.zip.CRC32C;
 record Ensemble(List<Address> members, int ownIndex) {
   private static final int QUORUM_PORT_OFFSET = 1;
   private static final int ELECTION_PORT_OFFSET = 2;
-  private static final int TRANSPORT_PORT_OFFSET = 3;
   private static final int MAX_PORT = 65_535;
 
   /** Throws {@code INVALID_ARGUMENT} unless {@code members} is valid and has {@code ownAddress}. */
@@ -26,7 +25,7 @@ record Ensemble(List<Address> members, int ownIndex) {
         members.contains(ownAddress), "expected it to list this coordinator, " + ownAddress);
     var usedAddresses = new HashSet<Address>();
     for (int index = 0; index < members.size(); index++) {
-      for (int offset = 0; offset <= TRANSPORT_PORT_OFFSET; offset++) {
+      for (int offset = 0; offset <= CoordinatorSettings.RPC_PORT_OFFSET; offset++) {
         Address address = ensemble.getAddress(index, offset);
         ensemble.checkCondition(
             address.port() <= MAX_PORT && usedAddresses.add(address),
@@ -78,11 +77,7 @@ record Ensemble(List<Address> members, int ownIndex) {
   }
 
   Address getTransportAddress(int index) {
-    return getTransportAddress(members.get(index));
-  }
-
-  static Address getTransportAddress(Address clientAddress) {
-    return new Address(clientAddress.host(), clientAddress.port() + TRANSPORT_PORT_OFFSET);
+    return getAddress(index, CoordinatorSettings.RPC_PORT_OFFSET);
   }
 
   /**

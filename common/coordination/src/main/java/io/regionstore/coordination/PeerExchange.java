@@ -30,7 +30,7 @@ final class PeerExchange {
           MemberStatus.parser(),
           MemberStatus.parser());
 
-  static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+  static final Duration CALL_TIMEOUT = CoordinatorAdmin.PEER_CALL_TIMEOUT;
 
   private static final class Peer {
     final int index;
