@@ -66,7 +66,7 @@ simulate-cluster: build
 	  -Dtest.jvm-options='-XX:+UseParallelGC -XX:-StackTraceInThrowable' $(report_time)
 
 ifdef CI
-test-testing/gateway-test test-server/monitoring: install-tools
+test-testing/gateway-test test-server/monitoring test-server/s3 test-tools/cli: install-tools
 
 install-tools:
 	.ci/install-tools $(report_time)

@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>io.regionstore</groupId>
+      <artifactId>regionstore-s3</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.regionstore</groupId>
       <artifactId>regionstore-monitoring</artifactId>
       <version>${project.version}</version>
     </dependency>

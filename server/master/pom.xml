@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>io.regionstore</groupId>
+      <artifactId>regionstore-backup</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.regionstore</groupId>
       <artifactId>regionstore-region</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -36,6 +36,12 @@
       <artifactId>regionstore-import-export</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.regionstore</groupId>
+      <artifactId>regionstore-object-store</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <profiles>

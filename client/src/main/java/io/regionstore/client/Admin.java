@@ -1,6 +1,7 @@
 package io.regionstore.client;
 
 import io.regionstore.protocol.SnapshotPage;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -70,12 +71,44 @@ public final class Admin {
     return caller.awaitWrite(() -> admin.createBackup(tableName, directory, options));
   }
 
+  public BackupInfo createBackup(String tableName, URI location, BackupOptions options) {
+    return caller.awaitWrite(() -> admin.createBackup(tableName, location, options));
+  }
+
   public List<BackupInfo> verifyBackups(Path directory, BackupOptions options) {
     return caller.awaitRead(() -> admin.verifyBackups(directory, options));
   }
 
+  public List<BackupInfo> verifyBackups(URI location, BackupOptions options) {
+    return caller.awaitRead(() -> admin.verifyBackups(location, options));
+  }
+
   public BackupInfo restoreBackup(Path directory, String newTableName, BackupOptions options) {
     return caller.awaitWrite(() -> admin.restoreBackup(directory, newTableName, options));
+  }
+
+  public BackupInfo restoreBackup(URI location, String newTableName, BackupOptions options) {
+    return caller.awaitWrite(() -> admin.restoreBackup(location, newTableName, options));
+  }
+
+  public PruneResult pruneBackups(Path directory, int keepCount, BackupOptions options) {
+    return caller.awaitWrite(() -> admin.pruneBackups(directory, keepCount, options));
+  }
+
+  public PruneResult pruneBackups(URI location, int keepCount, BackupOptions options) {
+    return caller.awaitWrite(() -> admin.pruneBackups(location, keepCount, options));
+  }
+
+  public List<BackupJobInfo> listBackupJobs() {
+    return caller.awaitRead(admin::listBackupJobs);
+  }
+
+  public BackupJobInfo awaitBackupJob(String jobId, BackupOptions.ProgressListener listener) {
+    return caller.awaitRead(() -> admin.awaitBackupJob(jobId, listener));
+  }
+
+  public void cancelBackupJob(String jobId) {
+    caller.awaitWrite(() -> admin.cancelBackupJob(jobId));
   }
 
   public List<TableDefinition> listTables() {

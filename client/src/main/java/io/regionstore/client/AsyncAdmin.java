@@ -1,6 +1,7 @@
 package io.regionstore.client;
 
 import io.regionstore.protocol.SnapshotPage;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -86,10 +87,23 @@ public interface AsyncAdmin {
       String tableName, Path directory, BackupOptions options);
 
   /**
+   * As {@link #createBackup(String, Path, BackupOptions)}, to {@code s3://BUCKET/PREFIX}. Each
+   * method with such a location starts a job in the cluster, and waits for it. The job continues if
+   * the wait is cancelled or the client ends.
+   */
+  CompletableFuture<BackupInfo> createBackup(String tableName, URI location, BackupOptions options);
+
+  /**
    * Reads every file of the backups in {@code directory}, and returns the backups, oldest first.
    * Fails with the code {@code CORRUPTED} if a file is missing, short or corrupt. Calls no server.
    */
   CompletableFuture<List<BackupInfo>> verifyBackups(Path directory, BackupOptions options);
+
+  /**
+   * As {@link #verifyBackups(Path, BackupOptions)}, as a job in which the region servers read the
+   * files.
+   */
+  CompletableFuture<List<BackupInfo>> verifyBackups(URI location, BackupOptions options);
 
   /**
    * Creates a table from the newest backup in {@code directory}, which may be from another cluster.
@@ -97,6 +111,33 @@ public interface AsyncAdmin {
    */
   CompletableFuture<BackupInfo> restoreBackup(
       Path directory, String newTableName, BackupOptions options);
+
+  /** As {@link #restoreBackup(Path, String, BackupOptions)}, as a job. */
+  CompletableFuture<BackupInfo> restoreBackup(
+      URI location, String newTableName, BackupOptions options);
+
+  /**
+   * Verifies the newest backup in {@code directory}, and then removes all but the newest {@code
+   * keepCount} backups, and each file that those do not need. It removes nothing if the
+   * verification fails.
+   */
+  CompletableFuture<PruneResult> pruneBackups(Path directory, int keepCount, BackupOptions options);
+
+  /** As {@link #pruneBackups(Path, int, BackupOptions)}, as a job. */
+  CompletableFuture<PruneResult> pruneBackups(URI location, int keepCount, BackupOptions options);
+
+  /** Returns the unfinished jobs on object storage, and the 200 that ended last. */
+  CompletableFuture<List<BackupJobInfo>> listBackupJobs();
+
+  /** Completes when a job has succeeded. Fails if it has failed or was cancelled. */
+  CompletableFuture<BackupJobInfo> awaitBackupJob(
+      String jobId, BackupOptions.ProgressListener listener);
+
+  /**
+   * Ends a job, which then adds no backup and no table, and removes no backup. Fails if the job has
+   * begun to commit.
+   */
+  CompletableFuture<Void> cancelBackupJob(String jobId);
 
   CompletableFuture<List<TableDefinition>> listTables();
 

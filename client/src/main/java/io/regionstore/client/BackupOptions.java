@@ -4,11 +4,13 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 
 /**
- * How a backup is created, verified or restored. Immutable.
+ * How a backup is created, verified, restored or pruned. Immutable.
  *
- * @param parallelism the number of files in progress, from 1 to 16
+ * @param parallelism the number of files in progress, from 1 to 16. On object storage it applies to
+ *     each region server, which runs at most 4
  * @param maxBytesPerSecond if empty, 200 MiB/s for a creation, which runs beside live traffic, and
- *     otherwise no limit
+ *     otherwise no limit. On object storage, the setting {@code backup.rate-per-server} then
+ *     applies
  * @param number the backup to verify or restore. If empty, all are verified, and the newest is
  *     restored
  */
@@ -28,8 +30,11 @@ public record BackupOptions(
   /** Runs on the client's event loop after each chunk, so it must not block. */
   @FunctionalInterface
   public interface ProgressListener {
-    /** {@code totalBytes} excludes the files that a new backup shares with the previous one. */
+    /** Both counts include the files that a new backup reuses. */
     void reportProgress(long completedBytes, long totalBytes);
+
+    /** Receives the status of a job on object storage at its start, and after each poll. */
+    default void reportJob(BackupJobInfo job) {}
   }
 
   public BackupOptions {

@@ -7,6 +7,10 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.regionstore.client.MasterCall.Kind;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.AlterTableRequest;
+import io.regionstore.protocol.BackupJobResult;
+import io.regionstore.protocol.BackupJobSpec;
+import io.regionstore.protocol.BackupJobStatus;
+import io.regionstore.protocol.BackupMethods;
 import io.regionstore.protocol.CloneSnapshotRequest;
 import io.regionstore.protocol.CompactTableRequest;
 import io.regionstore.protocol.CreateSnapshotRequest;
@@ -30,6 +34,7 @@ import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.PeriodicTasks;
 import io.regionstore.runtime.StoreException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
@@ -206,37 +211,108 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
   @Override
   public CompletableFuture<BackupInfo> createBackup(
       String tableName, Path directory, BackupOptions options) {
-    return startCall(
-        admin ->
-            admin.submitCall(
-                () ->
-                    new BackupCreation(
-                        context,
-                        new BackupSession(context, admin),
-                        tableName,
-                        directory,
-                        options)));
+    return runJob(
+        directory,
+        BackupMessages.encodeSpec(BackupJobSpec.Kind.CREATE, options).setTableName(tableName),
+        options,
+        BackupMessages::decodeOnlyBackup);
+  }
+
+  @Override
+  public CompletableFuture<BackupInfo> createBackup(
+      String tableName, URI location, BackupOptions options) {
+    return runJob(
+        location,
+        BackupMessages.encodeSpec(BackupJobSpec.Kind.CREATE, options).setTableName(tableName),
+        options,
+        BackupMessages::decodeOnlyBackup);
   }
 
   @Override
   public CompletableFuture<List<BackupInfo>> verifyBackups(Path directory, BackupOptions options) {
-    return startCall(
-        admin -> admin.submitCall(() -> new BackupVerification(context, directory, options)));
+    return runJob(
+        directory,
+        BackupMessages.encodeSpec(BackupJobSpec.Kind.VERIFY, options),
+        options,
+        BackupMessages::decodeBackups);
+  }
+
+  @Override
+  public CompletableFuture<List<BackupInfo>> verifyBackups(URI location, BackupOptions options) {
+    return runJob(
+        location,
+        BackupMessages.encodeSpec(BackupJobSpec.Kind.VERIFY, options),
+        options,
+        BackupMessages::decodeBackups);
   }
 
   @Override
   public CompletableFuture<BackupInfo> restoreBackup(
       Path directory, String newTableName, BackupOptions options) {
+    return runJob(
+        directory,
+        BackupMessages.encodeSpec(BackupJobSpec.Kind.RESTORE, options).setTableName(newTableName),
+        options,
+        BackupMessages::decodeOnlyBackup);
+  }
+
+  @Override
+  public CompletableFuture<BackupInfo> restoreBackup(
+      URI location, String newTableName, BackupOptions options) {
+    return runJob(
+        location,
+        BackupMessages.encodeSpec(BackupJobSpec.Kind.RESTORE, options).setTableName(newTableName),
+        options,
+        BackupMessages::decodeOnlyBackup);
+  }
+
+  @Override
+  public CompletableFuture<PruneResult> pruneBackups(
+      Path directory, int keepCount, BackupOptions options) {
+    return runJob(
+        directory,
+        BackupMessages.encodeSpec(BackupJobSpec.Kind.PRUNE, options).setKeepCount(keepCount),
+        options,
+        BackupMessages::decodePruning);
+  }
+
+  @Override
+  public CompletableFuture<PruneResult> pruneBackups(
+      URI location, int keepCount, BackupOptions options) {
+    return runJob(
+        location,
+        BackupMessages.encodeSpec(BackupJobSpec.Kind.PRUNE, options).setKeepCount(keepCount),
+        options,
+        BackupMessages::decodePruning);
+  }
+
+  @Override
+  public CompletableFuture<List<BackupJobInfo>> listBackupJobs() {
+    return startRead(
+        BackupMethods.LIST_JOBS,
+        Empty.getDefaultInstance(),
+        list -> list.getJobsList().stream().map(BackupMessages::decodeJob).toList());
+  }
+
+  @Override
+  public CompletableFuture<BackupJobInfo> awaitBackupJob(
+      String jobId, BackupOptions.ProgressListener listener) {
     return startCall(
         admin ->
+            admin
+                .submitCall(
+                    () ->
+                        new ClusterJobCall(
+                            context, admin, BackupMessages.encodeJobId(jobId), listener))
+                .thenApply(BackupMessages::decodeJob));
+  }
+
+  @Override
+  public CompletableFuture<Void> cancelBackupJob(String jobId) {
+    return startVoidCall(
+        admin ->
             admin.submitCall(
-                () ->
-                    new BackupRestore(
-                        context,
-                        new BackupSession(context, admin),
-                        directory,
-                        newTableName,
-                        options)));
+                Kind.WRITE, BackupMethods.CANCEL_JOB, () -> BackupMessages.encodeJobId(jobId)));
   }
 
   @Override
@@ -421,6 +497,47 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
       RpcMethod<Q, R> method, Q request, Function<R, T> decoder) {
     return startCall(
         admin -> admin.submitCall(Kind.READ, method, () -> request).thenApply(decoder));
+  }
+
+  private <T> CompletableFuture<T> runJob(
+      Path directory,
+      BackupJobSpec.Builder spec,
+      BackupOptions options,
+      Function<BackupJobResult, T> decoder) {
+    return startCall(
+        admin ->
+            admin
+                .submitCall(
+                    () ->
+                        new DirectoryJob(
+                            context,
+                            admin,
+                            directory,
+                            assignJobId(spec),
+                            options.progressListener()))
+                .thenApply(decoder));
+  }
+
+  private <T> CompletableFuture<T> runJob(
+      URI location,
+      BackupJobSpec.Builder spec,
+      BackupOptions options,
+      Function<BackupJobResult, T> decoder) {
+    return startCall(
+        admin -> {
+          spec.setLocation(BackupMessages.encodeLocation(location));
+          return admin
+              .submitCall(
+                  () ->
+                      new ClusterJobCall(
+                          context, admin, assignJobId(spec), options.progressListener()))
+              .thenApply(BackupJobStatus::getResult)
+              .thenApply(decoder);
+        });
+  }
+
+  private BackupJobSpec assignJobId(BackupJobSpec.Builder spec) {
+    return spec.setJobId(context.random.nextLong(1, Long.MAX_VALUE)).build();
   }
 
   private CompletableFuture<List<SnapshotInfo>> fetchSnapshots(ListSnapshotsRequest request) {

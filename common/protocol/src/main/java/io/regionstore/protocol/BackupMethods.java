@@ -14,6 +14,9 @@ public final class BackupMethods {
   /** The most region records in one {@link #ADD_RESTORE_REGIONS}. */
   public static final int MAX_BATCH_REGION_COUNT = 2_000;
 
+  /** The tasks that a region server runs at a time, for all jobs. Each buffers up to 12 MiB. */
+  public static final int MAX_TASKS_PER_SERVER = 4;
+
   /** Ends the message with which a server at its limit rejects {@link #CREATE_RESTORE_FILE}. */
   public static final String UPLOAD_LIMIT_MESSAGE = " files of restores are open";
 
@@ -36,6 +39,18 @@ public final class BackupMethods {
 
   public static final RpcMethod<SnapshotHandle, Empty> RENEW_SNAPSHOT_LEASE =
       AdminMethods.defineMethod(153, "RenewSnapshotLease", SnapshotHandle.parser(), Empty.parser());
+
+  // The active master serves these, for the jobs that it runs on object storage.
+  public static final RpcMethod<BackupJobSpec, BackupJobStatus> START_JOB =
+      AdminMethods.defineMethod(
+          154, "StartBackupJob", BackupJobSpec.parser(), BackupJobStatus.parser());
+  public static final RpcMethod<BackupJobId, BackupJobStatus> GET_JOB =
+      AdminMethods.defineMethod(
+          155, "GetBackupJob", BackupJobId.parser(), BackupJobStatus.parser());
+  public static final RpcMethod<Empty, BackupJobList> LIST_JOBS =
+      AdminMethods.defineMethod(156, "ListBackupJobs", Empty.parser(), BackupJobList.parser());
+  public static final RpcMethod<BackupJobId, Empty> CANCEL_JOB =
+      AdminMethods.defineMethod(157, "CancelBackupJob", BackupJobId.parser(), Empty.parser());
 
   // Every region server serves these. All appends to a file go to the server that created it.
   public static final RpcMethod<ReadSnapshotFileRequest, FileChunk> READ_SNAPSHOT_FILE =

@@ -59,6 +59,15 @@ public final class ClusterMethods {
       RpcMethod.ofProtobuf(
           241, "GetFileCreator", TrafficClass.DATA, SnapshotHandle.parser(), FileCreator.parser());
 
+  /** The master has a region server transfer a file. It responds at the end, or after a second. */
+  public static final RpcMethod<PollBackupTaskRequest, PollBackupTaskResponse> POLL_BACKUP_TASK =
+      RpcMethod.ofProtobuf(
+          242,
+          "PollBackupTask",
+          TrafficClass.DATA,
+          PollBackupTaskRequest.parser(),
+          PollBackupTaskResponse.parser());
+
   private ClusterMethods() {}
 
   private static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> defineMethod(

@@ -103,6 +103,11 @@ final class ClientGuard implements CallGuard {
               BackupMethods.APPEND_RESTORE_FILE, request -> request.getSnapshot().getTableName()),
           requireAdmin(
               BackupMethods.ADD_RESTORE_REGIONS, request -> request.getSnapshot().getTableName()),
+          // A destination can hold the backups of any table.
+          requireAdmin(BackupMethods.START_JOB, _ -> ALL_TABLES),
+          requireAdmin(BackupMethods.GET_JOB, _ -> ALL_TABLES),
+          requireAdmin(BackupMethods.LIST_JOBS, _ -> ALL_TABLES),
+          requireAdmin(BackupMethods.CANCEL_JOB, _ -> ALL_TABLES),
           requireAdmin(AdminMethods.MOVE_REGION, _ -> ALL_TABLES),
           requireAdmin(AdminMethods.MERGE_REGIONS, _ -> ALL_TABLES),
           requireAdmin(AdminMethods.GET_CLUSTER_STATUS, _ -> ALL_TABLES),
@@ -154,6 +159,8 @@ final class ClientGuard implements CallGuard {
               OperatorMethods.FINALIZE_UPGRADE,
               BackupMethods.BEGIN_BACKUP,
               BackupMethods.BEGIN_RESTORE,
+              BackupMethods.START_JOB,
+              BackupMethods.CANCEL_JOB,
               PolicyMethods.CHANGE_POLICY)
           .collect(Collectors.toUnmodifiableMap(RpcMethod::id, RpcMethod::name));
 

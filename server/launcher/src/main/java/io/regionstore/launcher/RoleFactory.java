@@ -21,6 +21,7 @@ import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Service;
 import io.regionstore.runtime.Settings;
+import io.regionstore.s3.S3StorageProvider;
 import io.regionstore.security.AccessControl;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,7 +48,8 @@ record RoleFactory(
     var metricSources = new ArrayList<Monitoring.MetricSource>();
     Service service =
         switch (role) {
-          case MASTER -> createSeedService(createBoundContext(shard), Master::new, history);
+          case MASTER ->
+              createSeedService(createBoundContext(shard), RoleFactory::createMaster, history);
           case REGION_SERVER ->
               createSeedService(
                   createBoundContext(shard),
@@ -81,6 +83,12 @@ record RoleFactory(
         metricSources);
   }
 
+  private static Master createMaster(ProcessContext context) {
+    var master = new Master(context);
+    master.setStorageProvider(new S3StorageProvider(context.settings()));
+    return master;
+  }
+
   /** Adds what each shard measures on its own loop to {@code metricSources}. */
   private Service createRegionServer(
       ProcessContext firstContext, List<Monitoring.MetricSource> metricSources) {
@@ -93,6 +101,7 @@ record RoleFactory(
               shard.environment().getEventLoop(), shard.transport()::reportMetrics));
     }
     var server = new ShardedRegionServer(contexts);
+    server.setStorageProvider(new S3StorageProvider(configuration.settings()));
     for (ProcessContext context : contexts) {
       metricSources.add(
           new Monitoring.MetricSource(

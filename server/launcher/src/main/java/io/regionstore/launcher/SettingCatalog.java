@@ -1,5 +1,6 @@
 package io.regionstore.launcher;
 
+import io.regionstore.backup.BackupSettings;
 import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.gateway.GatewaySettings;
@@ -10,6 +11,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Setting;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.s3.S3Configuration;
 import io.regionstore.security.SecuritySettings;
 import io.regionstore.storage.StorageSettings;
 import java.util.Comparator;
@@ -31,6 +33,7 @@ public final class SettingCatalog {
           new Section("Storage engine", StorageSettings.ALL),
           new Section("Regions", RegionSettings.ALL),
           new Section("Master", MasterSettings.ALL),
+          new Section("Backups", BackupSettings.ALL),
           new Section("Gateway", GatewaySettings.ALL));
 
   private static final Set<String> REMOVED_TIMEOUT_KEYS =
@@ -56,6 +59,7 @@ public final class SettingCatalog {
   /** Throws {@code INVALID_ARGUMENT} for the first unknown key or invalid value. */
   public static void validateSettings(Settings settings) {
     settings.values().forEach((key, value) -> settings.get(findSetting(key, value)));
+    var _ = S3Configuration.fromSettings(settings);
   }
 
   /** Returns the reference page for all settings, in Markdown. */

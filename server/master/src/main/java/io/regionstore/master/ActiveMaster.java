@@ -37,6 +37,7 @@ final class ActiveMaster {
   final SnapshotAdmin snapshotAdmin;
   final SnapshotLeases snapshotLeases;
   final BackupAdmin backupAdmin;
+  final BackupJobManager backupJobs;
   final RegionAdmin regionAdmin;
   final MergeCoordinator merges;
   final StatusReporter statusReporter;
@@ -87,6 +88,11 @@ final class ActiveMaster {
     snapshotLeases = new SnapshotLeases(term, store);
     backupAdmin = new BackupAdmin(term, store, snapshotAdmin, clock, fileService);
     tableAdmin = new TableAdmin(store, monitor, clock, regionAdmin, undoSnapshots);
+    backupJobs =
+        new BackupJobManager(
+            store,
+            clock::estimateTimeMicros,
+            new BackupJobRun.Services(backupAdmin, snapshotAdmin, tableAdmin, monitor));
     statusReporter = new StatusReporter(term, store, metadataRegion, monitor);
     snapshotCollector =
         new SnapshotCollector(

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.Message;
+import io.regionstore.backup.StorageProvider;
 import io.regionstore.coordination.PolicyRefresher;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.coordination.WallClockService;
@@ -38,6 +39,7 @@ import java.util.function.Consumer;
 public final class Master implements Service {
   private final ProcessContext context;
   private final MasterElection election;
+  private StorageProvider storageProvider = StorageProvider.NONE;
 
   public Master(ProcessContext context) {
     MasterSettings.validateSettings(context.settings());
@@ -132,6 +134,12 @@ public final class Master implements Service {
   }
 
   private void serveBackupMethods() {
+    election.addActivationListener(master -> master.backupJobs.start(storageProvider));
+    serveChange(BackupMethods.START_JOB, (master, request) -> master.backupJobs.startJob(request));
+    serveChange(
+        BackupMethods.CANCEL_JOB, (master, request) -> master.backupJobs.cancelJob(request));
+    serveIfActive(BackupMethods.GET_JOB, (master, request) -> master.backupJobs.getJob(request));
+    serveIfActive(BackupMethods.LIST_JOBS, (master, request) -> master.backupJobs.listJobs());
     serveChange(
         BackupMethods.BEGIN_BACKUP, (master, request) -> master.backupAdmin.beginBackup(request));
     serveChange(
@@ -148,6 +156,11 @@ public final class Master implements Service {
     serveIfActive(
         ClusterMethods.GET_FILE_CREATOR,
         (master, request) -> completedFuture(master.backupAdmin.getFileCreator(request)));
+  }
+
+  /** Gives the backup jobs their object storage. Call it before start. */
+  public void setStorageProvider(StorageProvider storageProvider) {
+    this.storageProvider = storageProvider;
   }
 
   /** Resigns. A standby learns of that with its next probe. */
@@ -202,7 +215,7 @@ public final class Master implements Service {
 
   /** Passes the servers' reports of every later term to {@code listener}. Call it before start. */
   public void setActivityListener(Consumer<ServerActivity> listener) {
-    election.setActivationListener(
+    election.addActivationListener(
         master -> master.snapshotCollector.setActivityListener(listener));
   }
 
@@ -247,6 +260,7 @@ public final class Master implements Service {
           "1 while a downtime or step of cluster time is unconfirmed",
           master.clock.listWarnings().size());
       master.balancer.reportMetrics(sink);
+      master.backupJobs.reportMetrics(sink);
     }
   }
 

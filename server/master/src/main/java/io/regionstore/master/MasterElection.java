@@ -146,8 +146,8 @@ final class MasterElection {
     this.hasValidCertificate = hasValidCertificate;
   }
 
-  void setActivationListener(Consumer<ActiveMaster> listener) {
-    activationListener = listener;
+  void addActivationListener(Consumer<ActiveMaster> listener) {
+    activationListener = activationListener.andThen(listener);
   }
 
   @Nullable ActiveMaster findActiveMaster() {

@@ -38,6 +38,14 @@ final class MetadataRows {
     return MetadataRow.newBuilder().setClockVoter(voter).build();
   }
 
+  static MetadataRow of(BackupJobRecord job) {
+    return MetadataRow.newBuilder().setBackupJob(job).build();
+  }
+
+  static MetadataRow of(BackupJobCheckpoint checkpoint) {
+    return MetadataRow.newBuilder().setBackupJobCheckpoint(checkpoint).build();
+  }
+
   static MetadataRow of(SnapshotRecord snapshot) {
     return MetadataRow.newBuilder().setSnapshot(snapshot).build();
   }
@@ -89,6 +97,11 @@ final class MetadataRows {
           formatKey(
               formatKey("snapshot-region", row.getSnapshotRegion().getSnapshotId()),
               row.getSnapshotRegion().getIndex());
+      case BACKUP_JOB -> formatKey("backup-job", BackupJobIndex.getJobId(row.getBackupJob()));
+      case BACKUP_JOB_CHECKPOINT ->
+          formatKey(
+              formatKey("backup-job-checkpoint", row.getBackupJobCheckpoint().getJobId()),
+              row.getBackupJobCheckpoint().getIndex());
       case SERVER -> formatKey("server", row.getServer().getServerId());
       case SPLIT_PARENT ->
           formatKey("split-parent", row.getSplitParent().getParent().getRegionId());

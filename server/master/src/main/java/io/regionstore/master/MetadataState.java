@@ -47,6 +47,7 @@ final class MetadataState {
   private final Map<Long, Map<String, MetadataRow>> parentRowsByFileId = new HashMap<>();
   private final Set<Long> garbageFileIds = new HashSet<>();
   private final Set<Long> garbageLogIds = new HashSet<>();
+  private final BackupJobIndex backupJobs = new BackupJobIndex();
   private final ReferenceCounts referenceCounts = new ReferenceCounts();
   private final Map<String, ClockVoter> clockVotersByName = new TreeMap<>();
   private final SnapshotIndex snapshots = new SnapshotIndex(referenceCounts);
@@ -137,6 +138,10 @@ final class MetadataState {
 
   ReferenceCounts getReferenceCounts() {
     return referenceCounts;
+  }
+
+  BackupJobIndex getBackupJobs() {
+    return backupJobs;
   }
 
   SnapshotIndex getSnapshots() {
@@ -328,6 +333,8 @@ final class MetadataState {
         tablesById.put(row.getTable().getSchema().getTableId(), row.getTable());
         pendingTableIds.remove(row.getTable().getSchema().getTableId());
       }
+      case BACKUP_JOB -> backupJobs.addJob(row.getBackupJob());
+      case BACKUP_JOB_CHECKPOINT -> backupJobs.addCheckpoint(row.getBackupJobCheckpoint());
       case SNAPSHOT -> snapshots.addSnapshot(row.getSnapshot());
       case SNAPSHOT_REGION -> snapshots.addRegion(row.getSnapshotRegion());
       case CLUSTER_TIME_MICROS -> clusterTimeMicros = row.getClusterTimeMicros();
@@ -366,6 +373,8 @@ final class MetadataState {
         tablesByName.remove(row.getTable().getSchema().getName());
         tablesById.remove(row.getTable().getSchema().getTableId());
       }
+      case BACKUP_JOB -> backupJobs.removeJob(row.getBackupJob());
+      case BACKUP_JOB_CHECKPOINT -> backupJobs.removeCheckpoint(row.getBackupJobCheckpoint());
       case SNAPSHOT -> snapshots.removeSnapshot(row.getSnapshot());
       case SNAPSHOT_REGION -> snapshots.removeRegion(row.getSnapshotRegion());
       case CLOCK_VOTER -> clockVotersByName.remove(row.getClockVoter().getName());

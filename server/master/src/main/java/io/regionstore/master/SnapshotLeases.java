@@ -47,7 +47,7 @@ final class SnapshotLeases {
   private void dropExpiredSnapshots() {
     pollCountsBySnapshotId.keySet().removeIf(id -> snapshots.findById(id).isEmpty());
     for (SnapshotRecord snapshot :
-        snapshots.getRecords().stream().filter(SnapshotLeases::hasLease).toList()) {
+        snapshots.getRecords().stream().filter(this::hasLease).toList()) {
       SnapshotSummary summary = snapshot.getSummary();
       int pollCount = pollCountsBySnapshotId.merge(summary.getSnapshotId(), 1, Integer::sum);
       if (pollCount > LEASE_TIMEOUT.dividedBy(POLL_INTERVAL)) {
@@ -63,7 +63,8 @@ final class SnapshotLeases {
     }
   }
 
-  private static boolean hasLease(SnapshotRecord snapshot) {
-    return SnapshotQuota.isTemporaryCause(snapshot.getSummary().getCause());
+  private boolean hasLease(SnapshotRecord snapshot) {
+    return SnapshotQuota.isTemporaryCause(snapshot.getSummary().getCause())
+        && !store.getState().getBackupJobs().isSnapshotInUse(snapshot);
   }
 }

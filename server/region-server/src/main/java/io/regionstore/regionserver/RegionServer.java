@@ -3,6 +3,7 @@ package io.regionstore.regionserver;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.regionstore.backup.StorageProvider;
 import io.regionstore.coordination.PolicyRefresher;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.coordination.WallClockService;
@@ -103,6 +104,7 @@ public final class RegionServer implements Service {
 
   private final RecentRegionIds locatedRegionIds = new RecentRegionIds(/* maxCount= */ 64);
 
+  private StorageProvider storageProvider = StorageProvider.NONE;
   private boolean isRegistering;
   private boolean isDraining;
   private volatile boolean isWarmingUp;
@@ -183,6 +185,14 @@ public final class RegionServer implements Service {
     transport.serve(BackupMethods.CREATE_RESTORE_FILE, writer::createFile);
     transport.serve(
         BackupMethods.APPEND_RESTORE_FILE, request -> replyEmpty(writer.appendChunk(request)));
+    transport.serve(
+        ClusterMethods.POLL_BACKUP_TASK,
+        new BackupTaskWorker(process, storageProvider, fileService, writer)::pollTask);
+  }
+
+  /** Call it before start. */
+  void setStorageProvider(StorageProvider storageProvider) {
+    this.storageProvider = storageProvider;
   }
 
   /** Asks the master, through the heartbeats, to move every region away, and waits for that. */

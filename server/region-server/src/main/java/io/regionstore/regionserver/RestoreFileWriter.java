@@ -2,6 +2,7 @@ package io.regionstore.regionserver;
 
 import static io.regionstore.runtime.StoreException.checkArgument;
 
+import io.regionstore.backup.ClusterFiles;
 import io.regionstore.fileservice.FileService;
 import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.fileservice.FileWriter;
@@ -21,10 +22,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Writes the files that a restoring client sends. They have the creator id of the restore, so they
- * outlive this server, and the master collects the unused ones when the restore ends.
+ * Writes the files of a restore. They have the creator id of the restore, so they outlive this
+ * server, and the master collects the unused ones when the restore ends.
  */
-final class RestoreFileWriter {
+final class RestoreFileWriter implements ClusterFiles.UploadTarget {
   private static final int MAX_UPLOAD_COUNT = 16;
   private static final int MAX_PENDING_APPENDS_PER_UPLOAD = 8;
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
@@ -54,7 +55,8 @@ final class RestoreFileWriter {
     this.master = master;
   }
 
-  CompletableFuture<CreateRestoreFileResponse> createFile(CreateRestoreFileRequest request) {
+  @Override
+  public CompletableFuture<CreateRestoreFileResponse> createFile(CreateRestoreFileRequest request) {
     checkArgument(
         request.getSizeBytes() > 0, "sizeBytes=" + request.getSizeBytes() + " is not positive");
     if (uploadsByFileId.size() + pendingCreationCount >= MAX_UPLOAD_COUNT) {
@@ -78,8 +80,9 @@ final class RestoreFileWriter {
             });
   }
 
-  /** After {@code UNAVAILABLE}, the client starts again with a new file. */
-  CompletableFuture<Void> appendChunk(AppendRestoreFileRequest request) {
+  /** After {@code UNAVAILABLE}, the caller starts again with a new file. */
+  @Override
+  public CompletableFuture<Void> appendChunk(AppendRestoreFileRequest request) {
     Upload upload = uploadsByFileId.get(request.getFileId());
     if (upload == null || !upload.creation.getSnapshot().equals(request.getSnapshot())) {
       return Futures.fail(

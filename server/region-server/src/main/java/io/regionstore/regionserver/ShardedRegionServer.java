@@ -1,5 +1,6 @@
 package io.regionstore.regionserver;
 
+import io.regionstore.backup.StorageProvider;
 import io.regionstore.coordination.PolicyRefresher;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.region.ProcessBudgets;
@@ -110,6 +111,11 @@ public final class ShardedRegionServer implements Service {
   /** See {@link RegionServer#setPolicyRefresher}. */
   public void setPolicyRefresher(PolicyRefresher policyRefresher) {
     shards.forEach(shard -> shard.server.setPolicyRefresher(policyRefresher));
+  }
+
+  /** Gives the tasks of backup jobs their object storage. Call it before start. */
+  public void setStorageProvider(StorageProvider storageProvider) {
+    shards.forEach(shard -> shard.server.setStorageProvider(storageProvider));
   }
 
   /** Returns whether a shard has had a substantial request rate. May be called from any thread. */

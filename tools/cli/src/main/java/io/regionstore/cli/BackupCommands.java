@@ -1,13 +1,20 @@
 package io.regionstore.cli;
 
+import io.regionstore.backup.S3Location;
+import io.regionstore.client.Admin;
 import io.regionstore.client.BackupInfo;
 import io.regionstore.client.BackupOptions;
-import io.regionstore.client.InvalidRequestException;
+import io.regionstore.client.PruneResult;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.options.ParsingConverter;
+import io.regionstore.runtime.LocalPaths;
+import io.regionstore.runtime.StoreException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Locale;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -16,14 +23,17 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "backup",
-    description =
-        "Create, verify and restore incremental backups in a directory outside the cluster.",
+    description = "Manage incremental backups in object storage or a directory.",
     footerHeading = "%nExample:%n",
     footer = "  regionstore backup create vehicles /mnt/backups/vehicles",
     subcommands = {
       BackupCommands.Create.class,
       BackupCommands.Verify.class,
-      BackupCommands.Restore.class
+      BackupCommands.Restore.class,
+      BackupCommands.Prune.class,
+      BackupJobCommands.ListJobs.class,
+      BackupJobCommands.Wait.class,
+      BackupJobCommands.Cancel.class
     })
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class BackupCommands {
@@ -44,20 +54,33 @@ final class BackupCommands {
         description = "The most bytes a second. Default: 200MiB for create, otherwise no limit.")
     private @Nullable Long maxBytesPerSecond;
 
-    <T> T runWithProgress(@Nullable Integer number, Function<BackupOptions, T> operation) {
+    <T> T runInLocation(
+        String location,
+        @Nullable Integer number,
+        BiFunction<URI, BackupOptions, T> urlOperation,
+        BiFunction<Path, BackupOptions, T> directoryOperation) {
       try (var progress = new ByteProgress(command)) {
-        return operation.apply(createOptions(number).withProgressListener(progress));
+        BackupOptions options =
+            parseArgument(() -> createOptions(number)).withProgressListener(progress);
+        return location.toLowerCase(Locale.ROOT).startsWith("s3:")
+            ? urlOperation.apply(
+                parseArgument(() -> URI.create(S3Location.parse(location).toString())), options)
+            : directoryOperation.apply(
+                parseArgument(() -> LocalPaths.parsePath(location)), options);
       }
     }
 
     private BackupOptions createOptions(@Nullable Integer number) {
+      BackupOptions options = BackupOptions.DEFAULT.withParallelism(parallelism);
+      options = number == null ? options : options.withNumber(number);
+      return maxBytesPerSecond == null ? options : options.withMaxBytesPerSecond(maxBytesPerSecond);
+    }
+
+    /** Reports a failure of {@code parser} as wrong usage. */
+    private <T> T parseArgument(Supplier<T> parser) {
       try {
-        BackupOptions options = BackupOptions.DEFAULT.withParallelism(parallelism);
-        options = number == null ? options : options.withNumber(number);
-        return maxBytesPerSecond == null
-            ? options
-            : options.withMaxBytesPerSecond(maxBytesPerSecond);
-      } catch (InvalidRequestException failure) {
+        return parser.get();
+      } catch (StoreException | IllegalArgumentException failure) {
         throw new ParameterException(command.commandLine(), failure.getMessage(), failure);
       }
     }
@@ -66,45 +89,61 @@ final class BackupCommands {
   @Command(
       name = "create",
       description =
-          "Back up every acknowledged write. Copies only the files that the directory lacks, so it also resumes an interrupted backup.",
-      footer = "  regionstore backup create vehicles /mnt/backups/vehicles --max-rate 1GiB")
+          "Back up every acknowledged write. Copies only the files that the location lacks, so it also resumes an interrupted backup.",
+      footer = {
+        "  regionstore backup create vehicles s3://backups/vehicles",
+        "  regionstore backup create vehicles /mnt/backups/vehicles --max-rate 1GiB"
+      })
   static final class Create extends Transfer {
     @Parameters(index = "0", paramLabel = "TABLE", description = "The table's name.")
     private String tableName;
 
     @Parameters(
         index = "1",
-        paramLabel = "DIRECTORY",
-        description = "The directory for this table's backups. It is created if necessary.")
-    private Path directory;
+        paramLabel = "LOCATION",
+        description =
+            "s3://BUCKET/PREFIX or a directory, for this table's backups. A directory is created if necessary.")
+    private String location;
 
     @Override
     void execute(RegionStoreClient client) {
+      Admin admin = client.getAdmin();
       BackupInfo backup =
-          runWithProgress(
-              null, options -> client.getAdmin().createBackup(tableName, directory, options));
+          runInLocation(
+              location,
+              null,
+              (url, options) -> admin.createBackup(tableName, url, options),
+              (directory, options) -> admin.createBackup(tableName, directory, options));
       output.printResult(BackupResult.fromInfo(backup));
     }
   }
 
-  /** A command whose first parameter is a directory with backups. */
-  abstract static class ForDirectory extends Transfer {
-    @Parameters(index = "0", paramLabel = "DIRECTORY", description = "The backup directory.")
-    Path directory;
+  /** A command whose first parameter is a location with backups. */
+  abstract static class ForLocation extends Transfer {
+    @Parameters(
+        index = "0",
+        paramLabel = "LOCATION",
+        description = "s3://BUCKET/PREFIX or a directory.")
+    String location;
+  }
 
+  /** A command that can select one backup. */
+  abstract static class ForBackup extends ForLocation {
     @Option(names = "--number", paramLabel = "N", description = "Use the backup with this number.")
     @Nullable Integer number;
   }
 
   @Command(
       name = "verify",
-      description = "Check every file of the directory's backups, and list them. Needs no cluster.",
+      description =
+          "Check every file of a location's backups, and list them. A directory needs no cluster.",
       footer = "  regionstore backup verify /mnt/backups/vehicles")
-  static final class Verify extends ForDirectory {
+  static final class Verify extends ForBackup {
     @Override
     void execute(RegionStoreClient client) {
+      Admin admin = client.getAdmin();
       List<BackupInfo> backups =
-          runWithProgress(number, options -> client.getAdmin().verifyBackups(directory, options));
+          runInLocation(location, number, admin::verifyBackups, admin::verifyBackups);
       output.printTable(backups.stream().map(BackupResult::fromInfo).toList());
     }
   }
@@ -113,19 +152,61 @@ final class BackupCommands {
       name = "restore",
       description =
           "Create a table from the newest backup, in any cluster, and wait until its regions serve.",
-      footer = "  regionstore backup restore /mnt/backups/vehicles vehicles-restored")
-  static final class Restore extends ForDirectory {
+      footer = "  regionstore backup restore s3://backups/vehicles vehicles-restored")
+  static final class Restore extends ForBackup {
     @Parameters(index = "1", paramLabel = "NEW_TABLE", description = "The new table's name.")
     private String newTableName;
 
     @Override
     void execute(RegionStoreClient client) {
+      Admin admin = client.getAdmin();
       BackupInfo backup =
-          runWithProgress(
-              number, options -> client.getAdmin().restoreBackup(directory, newTableName, options));
+          runInLocation(
+              location,
+              number,
+              (url, options) -> admin.restoreBackup(url, newTableName, options),
+              (directory, options) -> admin.restoreBackup(directory, newTableName, options));
       output.printResult(BackupResult.fromInfo(backup));
     }
   }
+
+  @Command(
+      name = "prune",
+      description =
+          "Verify the newest backup, then remove old backups and the files that only they need.",
+      footer = "  regionstore backup prune s3://backups/vehicles --keep 7")
+  static final class Prune extends ForLocation {
+    @Option(
+        names = "--keep",
+        paramLabel = "N",
+        required = true,
+        description = "Keep the newest N backups, at least 1.")
+    private int keepCount;
+
+    @Override
+    void execute(RegionStoreClient client) {
+      if (keepCount < 1) {
+        throw new ParameterException(
+            command.commandLine(), "--keep is " + keepCount + ", and must be at least 1");
+      }
+      Admin admin = client.getAdmin();
+      PruneResult result =
+          runInLocation(
+              location,
+              null,
+              (url, options) -> admin.pruneBackups(url, keepCount, options),
+              (directory, options) -> admin.pruneBackups(directory, keepCount, options));
+      output.printResult(
+          new PruneSummary(
+              result.keptBackups().size(),
+              result.removedBackupCount(),
+              result.removedFileCount(),
+              result.removedBytes()));
+    }
+  }
+
+  record PruneSummary(
+      int keptBackupCount, int removedBackupCount, int removedFileCount, long removedBytes) {}
 
   record BackupResult(
       int number,

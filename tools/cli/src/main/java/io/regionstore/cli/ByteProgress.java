@@ -1,5 +1,6 @@
 package io.regionstore.cli;
 
+import io.regionstore.client.BackupJobInfo;
 import io.regionstore.client.BackupOptions;
 import io.regionstore.importexport.Progress;
 import java.time.Duration;
@@ -19,18 +20,45 @@ final class ByteProgress implements BackupOptions.ProgressListener, AutoCloseabl
   private long nextLineNanos = startNanos;
   private double completedFraction;
 
+  /** What a job had completed before this command. It is no part of the rate. */
+  private long initialBytes = Long.MAX_VALUE;
+
+  private boolean hasReportedJob;
+  private boolean wasComplete;
+  private long nextFailureNanos = startNanos;
+
   ByteProgress(CommandSpec command) {
     progress = new Progress(command.commandLine().getErr(), isTerminal, () -> completedFraction);
   }
 
   @Override
   public void reportProgress(long completedBytes, long totalBytes) {
+    initialBytes = Math.min(initialBytes, completedBytes);
     completedFraction = (double) completedBytes / totalBytes;
     if (isTerminal) {
       progress.redrawLine(() -> formatProgress(completedBytes, totalBytes));
-    } else if (System.nanoTime() - nextLineNanos >= 0 || completedBytes == totalBytes) {
+    } else if (System.nanoTime() - nextLineNanos >= 0
+        || (completedBytes == totalBytes && !wasComplete)) {
+      wasComplete = completedBytes == totalBytes;
       nextLineNanos = System.nanoTime() + LINE_INTERVAL_NANOS;
       progress.printMessage(formatProgress(completedBytes, totalBytes));
+    }
+  }
+
+  @Override
+  public void reportJob(BackupJobInfo job) {
+    if (job.state() != BackupJobInfo.State.RUNNING) {
+      return;
+    }
+    if (!hasReportedJob) {
+      hasReportedJob = true;
+      progress.printMessage(
+          "Job %1$s continues if this command ends. To stop it: regionstore backup cancel %1$s"
+              .formatted(job.id()));
+    }
+    if (job.failureMessage().isPresent() && System.nanoTime() - nextFailureNanos >= 0) {
+      nextFailureNanos = System.nanoTime() + LINE_INTERVAL_NANOS;
+      progress.printMessage("Retrying: " + job.failureMessage().orElseThrow());
     }
   }
 
@@ -46,6 +74,6 @@ final class ByteProgress implements BackupOptions.ProgressListener, AutoCloseabl
         "%,.1f of %,.1f MiB, %,.1f MiB/s",
         completedBytes / BYTES_PER_MEBIBYTE,
         totalBytes / BYTES_PER_MEBIBYTE,
-        completedBytes / BYTES_PER_MEBIBYTE / elapsedSeconds);
+        (completedBytes - initialBytes) / BYTES_PER_MEBIBYTE / elapsedSeconds);
   }
 }

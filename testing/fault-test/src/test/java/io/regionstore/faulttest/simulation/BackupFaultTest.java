@@ -208,12 +208,6 @@ class BackupFaultTest extends BackupFixture {
         options -> client.getAsyncAdmin().restoreBackup(directory, RESTORED, options));
   }
 
-  private void restartAfterPowerLoss(Node.Role role) {
-    script.cluster.getNodes(role).forEach(Node::losePower);
-    script.simulation.runFor(Duration.ofSeconds(5));
-    script.cluster.healAll();
-  }
-
   private void assertRestored(CompletableFuture<BackupInfo> restore) {
     awaitSlowOperation(restore);
     assertOnlyTables(TABLE, RESTORED);

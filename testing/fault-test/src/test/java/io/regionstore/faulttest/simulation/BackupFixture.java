@@ -55,6 +55,8 @@ abstract class BackupFixture {
         seed,
         ScriptedCluster.defineTable(),
         Map.of(
+            "backup.destinations",
+            "s3://backups",
             "region.flush-size",
             "16MiB",
             "region.log-max-size",
@@ -102,6 +104,12 @@ abstract class BackupFixture {
     assertThat(script.await(script.admin.listTables()))
         .extracting(TableDefinition::name)
         .containsExactlyInAnyOrder(expectedNames);
+  }
+
+  void restartAfterPowerLoss(Node.Role role) {
+    script.cluster.getNodes(role).forEach(Node::losePower);
+    script.simulation.runFor(Duration.ofSeconds(5));
+    script.cluster.healAll();
   }
 
   List<Path> listFiles(String suffix) throws IOException {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.client.BackupInfo;
 import io.regionstore.client.BackupOptions;
+import io.regionstore.client.PruneResult;
 import io.regionstore.client.Retention;
 import io.regionstore.client.TableChange;
 import io.regionstore.client.TableDefinition;
@@ -117,6 +118,25 @@ class BackupTest extends BackupFixture {
     script.await(
         script.admin.restoreBackup(directory, "earlier", BackupOptions.DEFAULT.withNumber(1)));
     assertThat(script.scanValues("earlier")).isEqualTo(expectedValues);
+  }
+
+  @Test
+  void pruningKeepsOnlyTheFilesOfTheNewestBackups() throws IOException {
+    BackupInfo first = createBackup();
+    script.await(script.admin.compactTable(TABLE));
+    BackupInfo second = createBackup();
+    Path foreignFile = Files.writeString(directory.resolve("files/notes.txt"), "text");
+
+    PruneResult result =
+        script.await(script.admin.pruneBackups(directory, 1, BackupOptions.DEFAULT));
+
+    assertThat(result.removedBytes()).isEqualTo(first.sizeBytes());
+    assertThat(listFiles(".store")).hasSize(second.fileCount());
+    assertThat(foreignFile).exists();
+    assertThat(script.await(verifyBackups())).extracting(BackupInfo::number).containsExactly(2);
+    assertThat(restoreAndScan(script)).isEqualTo(expectedValues);
+    script.assertRejected(
+        script.admin.pruneBackups(directory, 0, BackupOptions.DEFAULT), "must be at least 1");
   }
 
   @Test

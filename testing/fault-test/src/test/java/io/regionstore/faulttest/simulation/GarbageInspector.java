@@ -119,7 +119,8 @@ final class GarbageInspector {
                 "a region of the absent snapshot " + row.getSnapshotRegion().getSnapshotId());
           }
         }
-        case GARBAGE_FILE_ID, GARBAGE_LOG_ID, SPLIT_PARENT ->
+        case BACKUP_JOB, CLOCK_STATE -> {}
+        case GARBAGE_FILE_ID, GARBAGE_LOG_ID, SPLIT_PARENT, BACKUP_JOB_CHECKPOINT ->
             findings.add("row " + row.getContentCase());
         case COUNTERS, CLOCK_VOTER, CLOCK_STEPS, CLUSTER_TIME_MICROS, TABLE, CONTENT_NOT_SET -> {}
       }

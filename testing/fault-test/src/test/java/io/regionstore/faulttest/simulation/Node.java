@@ -1,5 +1,6 @@
 package io.regionstore.faulttest.simulation;
 
+import io.regionstore.backup.StorageProvider;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.disk.ReservingDisk;
@@ -38,12 +39,15 @@ final class Node {
   private final String name;
   private Settings settings;
   private final SimulatedDisk disk;
+  private final StorageProvider objectStore;
   private SimulatedProcess process;
   private Service service;
   private SimulatedBootClock bootClock;
   private Duration clockOffset = Duration.ZERO;
 
-  Node(Simulation simulation, Role role, int index, Settings settings) {
+  Node(
+      Simulation simulation, Role role, int index, Settings settings, StorageProvider objectStore) {
+    this.objectStore = objectStore;
     this.simulation = simulation;
     this.role = role;
     this.name = role.name().toLowerCase(Locale.ROOT).replace('_', '-') + "-" + index;
@@ -107,6 +111,11 @@ final class Node {
                       .map(ClusterBinding::bindContext)
                       .toList());
         };
+    if (newService instanceof Master master) {
+      master.setStorageProvider(objectStore);
+    } else if (newService instanceof ShardedRegionServer server) {
+      server.setStorageProvider(objectStore);
+    }
     service = newService;
     context
         .environment()

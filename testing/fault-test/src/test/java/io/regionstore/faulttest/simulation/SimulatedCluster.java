@@ -35,6 +35,7 @@ import java.util.Optional;
 final class SimulatedCluster {
   private final Simulation simulation;
   private final Settings settings;
+  private final SimulatedObjectStore objectStore = new SimulatedObjectStore();
   private final List<Node> nodes = new ArrayList<>();
 
   /** Starts all servers, with {@code fixedSettings} in place of the seed's choices. */
@@ -63,6 +64,10 @@ final class SimulatedCluster {
 
   Simulation getSimulation() {
     return simulation;
+  }
+
+  SimulatedObjectStore getObjectStore() {
+    return objectStore;
   }
 
   Settings getSettings() {
@@ -106,7 +111,7 @@ final class SimulatedCluster {
   }
 
   void addNode(Role role) {
-    nodes.add(new Node(simulation, role, getNodes(role).size() + 1, settings));
+    nodes.add(new Node(simulation, role, getNodes(role).size() + 1, settings, objectStore));
     nodes.getLast().start();
   }
 
@@ -182,7 +187,7 @@ final class SimulatedCluster {
 
   private void addNodes(Role role, int count) {
     for (int index = 1; index <= count; index++) {
-      nodes.add(new Node(simulation, role, index, settings));
+      nodes.add(new Node(simulation, role, index, settings, objectStore));
     }
   }
 

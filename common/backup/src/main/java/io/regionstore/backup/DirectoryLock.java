@@ -1,11 +1,10 @@
-package io.regionstore.client;
+package io.regionstore.backup;
 
 import static io.regionstore.runtime.StoreException.checkArgument;
 
 import io.regionstore.runtime.DurableFiles;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
-import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -16,25 +15,25 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The exclusive right to add a backup to a directory. It ends with the process at the latest. */
-final class BackupLock implements Closeable {
+/** The exclusive right to change a backup directory. It ends with the process at the latest. */
+final class DirectoryLock implements BackupStorage.Lock {
   /** POSIX releases a process's lock when it closes any descriptor of the file, so it opens one. */
   private static final Set<Path> OPEN_PATHS = ConcurrentHashMap.newKeySet();
 
   private final Path path;
   private @Nullable FileChannel channel;
 
-  private BackupLock(Path path) {
+  private DirectoryLock(Path path) {
     this.path = path;
   }
 
   /** Creates {@code directory} if necessary. Throws {@code UNAVAILABLE} if it is locked. */
-  static BackupLock lockDirectory(Path directory) throws IOException {
+  static DirectoryLock lockDirectory(Path directory) throws IOException {
     checkArgument(
         Files.isDirectory(directory) || !Files.exists(directory),
         "'" + directory + "' is not a directory");
     DurableFiles.createDirectories(directory);
-    var lock = new BackupLock(directory.toRealPath().resolve("lock"));
+    var lock = new DirectoryLock(directory.toRealPath().resolve("lock"));
     if (!OPEN_PATHS.add(lock.path) || !lock.tryLockFile()) {
       throw new StoreException(
           ErrorCode.UNAVAILABLE, "another backup is writing to directory '" + directory + "'");
@@ -56,6 +55,9 @@ final class BackupLock implements Closeable {
       }
     }
   }
+
+  @Override
+  public void renewLease() {}
 
   @Override
   public void close() throws IOException {

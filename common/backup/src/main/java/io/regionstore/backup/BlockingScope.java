@@ -1,7 +1,8 @@
-package io.regionstore.client;
+package io.regionstore.backup;
 
-import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,39 +10,42 @@ import java.nio.channels.ClosedChannelException;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the blocking file calls of one operation off the event loop, and owns its open files, so
+ * Runs the blocking storage calls of one operation off the event loop, and owns its open files, so
  * that they can be closed even though the loop stops.
  */
-final class DiskScope {
-  private static final Logger LOGGER = LoggerFactory.getLogger(DiskScope.class);
+public final class BlockingScope {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BlockingScope.class);
 
   /** A blocking call with a result. */
-  interface DiskQuery<T> {
+  interface Query<T> {
     T call() throws IOException;
   }
 
   /** A blocking call without a result. */
-  interface DiskTask {
+  interface Task {
     void run() throws IOException;
   }
 
-  private final Environment environment;
+  private final EventLoop loop;
+  private final Executor executor;
   private final Set<Closeable> openResources = ConcurrentHashMap.newKeySet();
   private volatile boolean isClosed;
 
-  DiskScope(Environment environment) {
-    this.environment = environment;
+  public BlockingScope(EventLoop loop, Executor executor) {
+    this.loop = loop;
+    this.executor = executor;
   }
 
-  <T> CompletableFuture<T> runQuery(DiskQuery<T> query) {
+  <T> CompletableFuture<T> runQuery(Query<T> query) {
     return Futures.computeOn(
-        environment.getDiskExecutor(),
-        environment.getEventLoop(),
+        executor,
+        loop,
         () -> {
           try {
             if (isClosed) {
@@ -54,7 +58,7 @@ final class DiskScope {
         });
   }
 
-  CompletableFuture<Void> runTask(DiskTask task) {
+  CompletableFuture<Void> runTask(Task task) {
     return runQuery(
             () -> {
               task.run();
@@ -65,16 +69,19 @@ final class DiskScope {
 
   /** The asynchronous form of try-with-resources. */
   <C extends Closeable, T> CompletableFuture<T> useResource(
-      DiskQuery<C> opener, Function<C, CompletableFuture<T>> action) {
+      Query<C> opener, Function<C, CompletableFuture<T>> action) {
     return runQuery(() -> registerResource(opener.call()))
         .thenCompose(
-            resource ->
-                Futures.invoke(() -> action.apply(resource))
-                    .whenComplete((value, failure) -> closeResource(resource)));
+            resource -> {
+              CompletableFuture<T> result = Futures.invoke(() -> action.apply(resource));
+              return Futures.awaitEnd(result)
+                  .thenCompose(unused -> Futures.awaitEnd(runTask(() -> closeResource(resource))))
+                  .thenCompose(unused -> result);
+            });
   }
 
-  /** Closes the open resources, and fails all later calls. */
-  void close() {
+  /** Closes the open resources, and fails all later calls. Blocks. */
+  public void close() {
     isClosed = true;
     openResources.forEach(this::closeResource);
   }
@@ -92,8 +99,8 @@ final class DiskScope {
     if (openResources.remove(resource)) {
       try {
         resource.close();
-      } catch (IOException failure) {
-        LOGGER.warn("Cannot close a file", failure);
+      } catch (IOException | StoreException failure) {
+        LOGGER.warn("Cannot close a file or lock of a backup: {}", failure.toString());
       }
     }
   }

@@ -1,0 +1,32 @@
+package io.regionstore.backup;
+
+import io.regionstore.protocol.BackupFailure;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+
+/** Classifies and encodes the failures of jobs and their tasks. */
+public final class BackupFailures {
+  private BackupFailures() {}
+
+  /** Returns whether another attempt, perhaps on another server, may succeed. */
+  public static boolean isRetryable(Throwable failure) {
+    return Futures.isTransient(failure) || StoreException.getCode(failure) == ErrorCode.FENCED;
+  }
+
+  public static BackupFailure encodeFailure(Throwable failure) {
+    Throwable cause = Futures.unwrap(failure);
+    return BackupFailure.newBuilder()
+        .setCode(StoreException.getCode(cause).getNumber())
+        .setMessage(
+            cause instanceof StoreException ? String.valueOf(cause.getMessage()) : cause.toString())
+        .build();
+  }
+
+  static StoreException createFileCountError(String subject, int maxFileCount) {
+    return new StoreException(
+        ErrorCode.INVALID_ARGUMENT,
+        "%s has over %d files, which is the limit of one job: raise the master's heap"
+            .formatted(subject, maxFileCount));
+  }
+}

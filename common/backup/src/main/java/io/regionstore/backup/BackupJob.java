@@ -1,0 +1,257 @@
+package io.regionstore.backup;
+
+import static io.regionstore.runtime.StoreException.checkArgument;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.regionstore.protocol.BackupFile;
+import io.regionstore.protocol.BackupJobResult;
+import io.regionstore.protocol.BackupJobSpec;
+import io.regionstore.protocol.BackupTask;
+import io.regionstore.runtime.AsyncLoops;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.PeriodicTasks;
+import io.regionstore.runtime.StoreException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt of a job on a {@link BackupStorage}. An attempt may stop at any step, and the next
+ * one continues from what the storage, the cluster and the {@link JobState} hold.
+ *
+ * <p>It is confined to the event loop. Passes over all files run in the {@link BlockingScope},
+ * while no task is outstanding.
+ */
+public abstract class BackupJob implements TaskObserver {
+  /** A sixth of the time after which another job takes an object store's lock. */
+  private static final Duration LOCK_RENEWAL_INTERVAL = Duration.ofSeconds(10);
+
+  // The results of tasks, in the JobState. That of a restore is a file id.
+  static final long VERIFIED = 0;
+  static final long COPIED = 1;
+
+  final JobContext context;
+  final BackupJobSpec spec;
+  final BackupStorage storage;
+  final BlockingScope io;
+  final JobHost host;
+  final JobState state;
+  final BackupJobResult.Builder result = BackupJobResult.newBuilder();
+
+  private @Nullable Throwable firstFailure;
+  private long completedBytes;
+  private long totalBytes;
+
+  BackupJob(JobContext context, BackupJobSpec spec) {
+    this.context = context;
+    this.spec = spec;
+    storage = context.storage();
+    io = context.io();
+    host = context.host();
+    state = context.state();
+  }
+
+  /** Runs one attempt. It completes after its tasks have ended and its lock is released. */
+  public static CompletableFuture<BackupJobResult> runAttempt(
+      JobContext context, BackupJobSpec spec) {
+    return Futures.invoke(
+        () -> {
+          checkSpec(spec);
+          BackupJob job =
+              switch (spec.getKind()) {
+                case CREATE -> new BackupCreation(context, spec);
+                case RESTORE -> new BackupRestore(context, spec);
+                case PRUNE -> new BackupPruning(context, spec);
+                default -> new BackupVerification(context, spec);
+              };
+          return job.runSteps().thenApply(unused -> job.result.build());
+        });
+  }
+
+  /** Throws {@code INVALID_ARGUMENT} for a job that no storage and no cluster could run. */
+  public static void checkSpec(BackupJobSpec spec) {
+    BackupJobSpec.Kind kind = spec.getKind();
+    checkArgument(
+        kind != BackupJobSpec.Kind.UNRECOGNIZED, "kind=" + spec.getKindValue() + " is unknown");
+    checkArgument(spec.getJobId() != 0, "jobId is 0");
+    checkArgument(
+        spec.getParallelism() > 0, "parallelism=" + spec.getParallelism() + " is not positive");
+    checkArgument(
+        !spec.hasMaxBytesPerSecond() || spec.getMaxBytesPerSecond() > 0,
+        "maxBytesPerSecond=" + spec.getMaxBytesPerSecond() + " is not positive");
+    checkArgument(
+        kind != BackupJobSpec.Kind.CREATE || !spec.hasNumber(),
+        "the number of a new backup cannot be chosen");
+    if (kind == BackupJobSpec.Kind.PRUNE) {
+      checkArgument(!spec.hasNumber(), "pruning keeps the newest backups, and takes no number");
+      checkArgument(
+          spec.getKeepCount() > 0,
+          "keepCount is " + spec.getKeepCount() + ", and must be at least 1");
+    }
+  }
+
+  /** Fills {@link #result}. */
+  abstract CompletableFuture<Void> runSteps();
+
+  @Override
+  public final void addProgress(long byteCount) {
+    completedBytes += byteCount;
+    state.reportProgress(completedBytes, totalBytes);
+  }
+
+  @Override
+  public final boolean isCancelled() {
+    return firstFailure != null || state.isCancelled();
+  }
+
+  final void startProgress(long sizeBytes) {
+    totalBytes = sizeBytes;
+    addProgress(0);
+  }
+
+  /** Applies {@code task} to {@code items}. The first failure cancels the other tasks. */
+  final <T> CompletableFuture<Void> runInParallel(
+      Collection<T> items, Function<T, CompletableFuture<Void>> task) {
+    return AsyncLoops.forEach(
+            context.loop(),
+            items,
+            context.maxTaskCount(),
+            item -> {
+              checkNotCancelled();
+              return Futures.invoke(() -> task.apply(item))
+                  .whenComplete(
+                      (value, failure) -> {
+                        if (firstFailure == null) {
+                          firstFailure = failure;
+                        }
+                      });
+            })
+        .exceptionallyCompose(
+            failure -> failedFuture(Objects.requireNonNullElse(firstFailure, failure)));
+  }
+
+  /** Runs {@code action} under the storage's lock, after it has discarded interrupted uploads. */
+  final CompletableFuture<Void> useLock(
+      Function<BackupStorage.Lock, CompletableFuture<Void>> action) {
+    return io.useResource(
+        () -> storage.acquireLock(spec.getJobId()),
+        lock -> {
+          CompletableFuture<Void> outcome =
+              io.runTask(this::deleteIncompleteObjects).thenCompose(unused -> action.apply(lock));
+          PeriodicTasks.repeatWithDelay(
+              context.loop(),
+              "renewing the lock of " + storage.describeLocation(),
+              () -> LOCK_RENEWAL_INTERVAL,
+              () -> !outcome.isDone() && !isCancelled(),
+              () -> io.runTask(lock::renewLease));
+          return outcome;
+        });
+  }
+
+  /**
+   * Returns the manifest with the job's number, or else all, oldest first. Throws {@code NOT_FOUND}
+   * in place of none. Blocks.
+   */
+  final List<BackupStorage.StoredObject> selectManifests() throws IOException {
+    Map<Integer, BackupStorage.StoredObject> manifests = ManifestSummary.listManifests(storage);
+    if (spec.hasNumber()) {
+      manifests.keySet().retainAll(Set.of(spec.getNumber()));
+    }
+    if (manifests.isEmpty()) {
+      throw new StoreException(
+          ErrorCode.NOT_FOUND,
+          storage.describeLocation()
+              + (spec.hasNumber()
+                  ? " has no backup number " + spec.getNumber()
+                  : " has no manifest, so it holds no complete backup"));
+    }
+    return List.copyOf(manifests.values());
+  }
+
+  /** Blocks. */
+  final ManifestSummary readManifest(BackupStorage.StoredObject object) throws IOException {
+    return ManifestSummary.readManifest(storage, object, context.maxFileCount());
+  }
+
+  /** Selects each file for one of any {@code rereadPeriod} consecutive backup numbers. */
+  final boolean isRereadDue(BackupFile file, int backupNumber) {
+    // File ids are random.
+    int phase = Math.floorMod(file.getFileId() + file.getStartOffset(), context.rereadPeriod());
+    return phase == backupNumber % context.rereadPeriod();
+  }
+
+  /**
+   * Fails with {@code CORRUPTED} unless {@code copy} has the checksum of {@code file}. It reads the
+   * copy if {@code isReadRequired}, or if the storage's own checksum does not prove it unchanged.
+   */
+  final CompletableFuture<Void> verifyCopy(
+      StoredCopy copy, BackupFile file, boolean isReadRequired) {
+    boolean isUnchanged =
+        copy.hasRecordedEntityTag() && copy.checksum().orElseThrow() == file.getChecksum();
+    OptionalLong earlierResult = state.findResult(file);
+    boolean wasVerified = earlierResult.equals(OptionalLong.of(VERIFIED));
+    if (wasVerified || (isUnchanged && (!isReadRequired || earlierResult.isPresent()))) {
+      addVerifiedBytes(wasVerified ? file.getSizeBytes() : 0);
+      addProgress(file.getSizeBytes());
+      return Futures.completedVoid();
+    }
+    return host.runTask(BackupTask.newBuilder().setVerify(copy.toBackupObject(file)).build(), this)
+        .thenRun(
+            () -> {
+              addVerifiedBytes(file.getSizeBytes());
+              state.recordResult(file, VERIFIED);
+            })
+        .exceptionallyCompose(
+            failure ->
+                // The next backup replaces a copy without a record. A read-only job cannot delete
+                // it.
+                Futures.awaitEnd(
+                        StoreException.getCode(failure) == ErrorCode.CORRUPTED
+                            ? deleteChecksumRecord(copy)
+                            : Futures.completedVoid())
+                    .thenCompose(unused -> failedFuture(failure)));
+  }
+
+  final CompletableFuture<Void> deleteChecksumRecord(StoredCopy copy) {
+    return deleteObjects(copy.streamRecordKey().toList());
+  }
+
+  /** Deletes {@code keys} in batches, in order. */
+  final CompletableFuture<Void> deleteObjects(List<String> keys) {
+    return AsyncLoops.forEach(
+        context.loop(),
+        partitionList(keys, BackupStorage.MAX_DELETION_COUNT),
+        1,
+        batch -> {
+          checkNotCancelled();
+          return io.runTask(() -> storage.deleteObjects(batch));
+        });
+  }
+
+  static <T> List<List<T>> partitionList(List<T> items, int maxLength) {
+    return IntStream.iterate(0, start -> start < items.size(), start -> start + maxLength)
+        .mapToObj(start -> items.subList(start, Math.min(items.size(), start + maxLength)))
+        .toList();
+  }
+
+  private void addVerifiedBytes(long byteCount) {
+    result.setVerifiedBytes(result.getVerifiedBytes() + byteCount);
+  }
+
+  private void deleteIncompleteObjects() throws IOException {
+    storage.deleteIncompleteObjects(
+        BackupKeys.FILE_PREFIX, key -> BackupKeys.parseFileKey(key).isPresent());
+    storage.deleteIncompleteObjects(
+        BackupKeys.MANIFEST_PREFIX, key -> BackupKeys.parseManifestNumber(key).isPresent());
+  }
+}
