@@ -17,9 +17,13 @@ public enum Scenario {
   MACHINE_PAUSE(0.6, "pause a machine", "resume the machine"),
   POWER_LOSS(0.6, "power off a machine", "power on the machine"),
   PARTITION(0.6, "disconnect a machine", "reconnect the machine"),
+  ROLLING_RESTART(0.6, "restart every process in turn", "leave the processes running"),
   CLUSTER_RESTART(0.6, "restart all machines", "leave the machines running");
 
-  final double defaultLoadFactor;
+  /** The sustained rate, of which the targets' load is 60%, is about 60% of the peak rate. */
+  static final double TARGET_LOAD_SHARE_OF_PEAK = 0.36;
+
+  private final double defaultLoadFactor;
   final String startDescription;
   final String endDescription;
 
@@ -27,6 +31,13 @@ public enum Scenario {
     this.defaultLoadFactor = defaultLoadFactor;
     this.startDescription = startDescription;
     this.endDescription = endDescription;
+  }
+
+  /** A capacity that is not the measured peak rate is taken to be the sustained rate. */
+  double getDefaultLoadFactor(boolean isCapacityPeakRate) {
+    return isCapacityPeakRate && this != OVERLOAD
+        ? Math.min(defaultLoadFactor, TARGET_LOAD_SHARE_OF_PEAK)
+        : defaultLoadFactor;
   }
 
   /** Returns the name on the command line. */

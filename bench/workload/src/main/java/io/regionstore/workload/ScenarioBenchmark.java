@@ -18,7 +18,6 @@ import java.util.concurrent.atomic.LongAdder;
  */
 public final class ScenarioBenchmark implements Benchmark {
   private static final Duration OVERLOAD_TIMEOUT = Duration.ofSeconds(1);
-  private static final double LOAD_FACTOR_AROUND_OVERLOAD = 0.5;
 
   /** Keeps a generator that is too slow from extending the overload into the recovery. */
   private static final Duration MAX_SEND_DELAY = Duration.ofMillis(100);
@@ -54,7 +53,10 @@ public final class ScenarioBenchmark implements Benchmark {
     this.options = options;
     this.listener = listener;
     table = new CheckedTable(options.vehicleCount, new TelemetryFormat(options.seed));
-    loadFactor = Objects.requireNonNullElse(options.loadFactor, scenario.defaultLoadFactor);
+    loadFactor =
+        Objects.requireNonNullElse(
+            options.loadFactor,
+            scenario.getDefaultLoadFactor(options.capacityRowsPerSecond == null));
     baselineKinds = scenario == Scenario.FIRST_READS ? Set.of(Kind.WRITE) : Set.of(Kind.values());
     fleetOptions.tableName = options.tableName;
     fleetOptions.seed = options.seed;
@@ -133,7 +135,7 @@ public final class ScenarioBenchmark implements Benchmark {
 
   private void runOverload(BenchmarkRun run, double capacity) throws InterruptedException {
     run.replaceConnections(() -> driver.openConnection(options.tableName, OVERLOAD_TIMEOUT));
-    double baselineFactor = LOAD_FACTOR_AROUND_OVERLOAD * Math.min(1, loadFactor);
+    double baselineFactor = Scenario.TARGET_LOAD_SHARE_OF_PEAK * Math.min(1, loadFactor);
     double surgeRowsPerSecond = (loadFactor - baselineFactor) * capacity;
     Load surge = createOpenLoop(surgeRowsPerSecond, baselineKinds, MAX_SEND_DELAY);
     runPhases(

@@ -16,7 +16,7 @@ public final class ScenarioOptions extends TableOptions {
       paramLabel = "FACTOR",
       converter = LoadFactorConverter.class,
       description =
-          "Offered load as a multiple of capacity. Default: 1.5 for overload, 0.6 for a fault, and otherwise 0.25.")
+          "Offered load as a multiple of capacity. Default: 1.5 for overload, 0.6 for a fault (0.36 without --capacity), and otherwise 0.25.")
   @Nullable Double loadFactor;
 
   @Option(
@@ -74,7 +74,7 @@ public final class ScenarioOptions extends TableOptions {
       paramLabel = "TIME",
       converter = SecondsConverter.class,
       description =
-          "Length of the event. Default: 30m for cpu-contention, 10s for the loss of a server or machine, and otherwise 20s.")
+          "Length of the event. Default: 30m for cpu-contention, 10s for the loss of a server or machine, and otherwise 20s. A rolling restart extends it as needed.")
   @Nullable Integer eventSeconds;
 
   @Option(
@@ -82,7 +82,7 @@ public final class ScenarioOptions extends TableOptions {
       paramLabel = "TIME",
       converter = SecondsConverter.class,
       description =
-          "Load after the event. Default: 40s for server-restart and cluster-restart, and otherwise 20s.")
+          "Load after the event. Default: 40s for server-restart, rolling-restart and cluster-restart, and otherwise 20s.")
   @Nullable Integer recoverySeconds;
 
   public boolean includesLeaders() {
@@ -107,7 +107,7 @@ public final class ScenarioOptions extends TableOptions {
     return Objects.requireNonNullElse(
         recoverySeconds,
         switch (scenario) {
-          case SERVER_RESTART, CLUSTER_RESTART -> 40;
+          case SERVER_RESTART, ROLLING_RESTART, CLUSTER_RESTART -> 40;
           default -> 20;
         });
   }

@@ -88,11 +88,15 @@ final class ScenarioPhases {
     eventStart = currentIndex;
     timeline.setEventStartIndex(eventStart);
     timeline.recordEvent(getTimeNanos(eventStart), scenario.startDescription);
+    boolean endsWithTasks = scenario == Scenario.ROLLING_RESTART;
     int secondCount = options.getEventSeconds(scenario);
     eventTasks =
         event.startEvent(
             Schedule.startAt(getTimeNanos(eventStart), Duration.ofSeconds(secondCount)), timeline);
     awaitSeconds(secondCount);
+    while (endsWithTasks && !eventTasks.stream().allMatch(Future::isDone)) {
+      awaitSeconds(1);
+    }
     eventEnd = currentIndex;
   }
 

@@ -58,6 +58,10 @@ final class ScenarioTargets {
           List.of(
               requireAtMost("event_longest_stall_ms", includesLeaders ? 1000 : 500),
               requireAtMost("event_failed_count", 0));
+      case ROLLING_RESTART ->
+          List.of(
+              requireAtMost("overall_worst_second_p99_ms", 100),
+              requireAtMost("overall_failed_count", 0));
       case CLUSTER_RESTART ->
           List.of(
               requireAtMost("longest_write_gap_ms", 6000),

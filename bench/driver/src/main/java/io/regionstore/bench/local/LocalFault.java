@@ -92,6 +92,7 @@ final class LocalFault implements ScenarioFault {
       case SLOW_SERVER -> pauseRepeatedly(SLOW_SERVER_PAUSE_TIME, SLOW_SERVER_RUN_TIME, duration);
       case HALF_CPU -> pauseRepeatedly(HALF_CPU_TIME_SLICE, HALF_CPU_TIME_SLICE, duration);
       case CPU_CONTENTION -> competitor = CpuCompetitor.startProcess(serverCpuList);
+      case ROLLING_RESTART -> build.runRollingRestart(cluster, stepListener);
       case CLUSTER_RESTART -> {
         cluster.stop();
         stepListener.accept("all processes have exited");

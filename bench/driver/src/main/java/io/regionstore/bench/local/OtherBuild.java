@@ -2,6 +2,7 @@ package io.regionstore.bench.local;
 
 import io.regionstore.bench.RegionStoreDriver;
 import io.regionstore.launcher.LocalCluster;
+import io.regionstore.launcher.RollingRestart;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /**
  * A built checkout or an unpacked tarball, of release 0.3.0 or later. Its own {@code cluster start}
@@ -48,6 +50,29 @@ public final class OtherBuild implements Build {
   @Override
   public void startProcesses(LocalCluster cluster) throws IOException {
     startCluster(cluster, List.of());
+  }
+
+  @Override
+  public void runRollingRestart(LocalCluster cluster, Consumer<String> stepListener)
+      throws IOException {
+    boolean hasRestartCommand =
+        Commands.runCommand(List.of(executable.toString(), "cluster", "--help")).stream()
+            .anyMatch(line -> line.startsWith("  restart "));
+    if (hasRestartCommand) {
+      Commands.runCommand(
+          List.of(
+              executable.toString(),
+              "cluster",
+              "restart",
+              "--rolling",
+              "--directory=" + cluster.getDirectory()),
+          stepListener);
+      return;
+    }
+    try (BuildDriver driver = connectDriver(cluster)) {
+      new RollingRestart(cluster, RESTART_STEP_TIMEOUT, stepListener)
+          .restartProcesses(new ManualRestartSteps(this, cluster, driver));
+    }
   }
 
   @Override
