@@ -72,3 +72,16 @@ tests:
             exp_annotations:
               summary: The cluster waits for file-server-2
               description: "Start it, or follow its /health/ready if it runs. Only if its disk is lost, start it with an empty data directory, or run 'regionstore node declare-lost file-server-2'"
+  - name: only the process with 29 days left and unusable files raises the credential alerts
+    interval: 1m
+    input_series:
+      - {series: 'regionstore_certificate_expiry_timestamp_seconds{instance="a"}', values: 2505600x6}
+      - {series: 'regionstore_certificate_expiry_timestamp_seconds{instance="b"}', values: 2678400x6}
+      - {series: 'regionstore_credential_reload_failed{instance="a"}', values: 1x6}
+      - {series: 'regionstore_credential_reload_failed{instance="b"}', values: 0x6}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing",instance!=""})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="RegionstoreCertificateExpiring",instance="a"}', value: 1}
+          - {labels: '{alertname="RegionstoreCredentialNotReloaded",instance="a"}', value: 1}

@@ -95,3 +95,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is down or not ready"
+      - alert: RegionstoreCertificateExpiring
+        expr: regionstore_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days"
+      - alert: RegionstoreCredentialNotReloaded
+        expr: regionstore_credential_reload_failed == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the files of its credential"

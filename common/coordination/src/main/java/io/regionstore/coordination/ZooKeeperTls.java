@@ -1,8 +1,14 @@
 package io.regionstore.coordination;
 
+import org.apache.zookeeper.server.ServerCnxn;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 import io.regionstore.rpc.Credential;
 import java.util.List;
 import java.util.Map;
+import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.ClientCnxnSocketNetty;
 import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
@@ -16,21 +22,37 @@ import org.apache.zookeeper.server.auth.X509AuthenticationProvider;
  * <p>ZooKeeper reads these options only from system properties, so they apply to the whole JVM.
  */
 public final class ZooKeeperTls {
+  private static volatile @Nullable SSLContext context;
+
   private ZooKeeperTls() {}
+
+  /** Instantiated by ZooKeeper, which uses the context for both ends of its connections. */
+  public static final class ContextSupplier implements Supplier<SSLContext> {
+    @Override
+    public SSLContext get() {
+      return requireNonNull(context);
+    }
+  }
+
+  /** ZooKeeper's own provider repeats the handshake's check, with the authorities of its start. */
+  public static final class HandshakeAuthentication extends X509AuthenticationProvider {
+    public HandshakeAuthentication() {
+      super(/* trustManager= */ null, /* keyManager= */ null);
+    }
+
+    @Override
+    public Code handleAuthentication(ServerCnxn connection, byte[] authData) {
+      return connection.getClientCertificateChain() == null ? Code.AUTHFAILED : Code.OK;
+    }
+  }
 
   /** Must precede the creation of every {@link Coordinator} and {@link ZooKeeperStore}. */
   public static void enableTls(Credential credential) {
-    for (String prefix : List.of("zookeeper.ssl.", "zookeeper.ssl.quorum.")) {
+    context = credential.buildJdkContext(credential::configureClient);
+ for (String prefix : List.of("zookeeper.ssl.", "zookeeper.ssl.quorum.")) {
       Map.of(
-              "keyStore.location",
-              credential.getIdentityFile().toString(),
-              "keyStore.type",
-              "PEM",
-              "trustStore.location",
-              credential.getServerAuthorityFile().toString(),
-              "trustStore.type",
-              "PEM",
-              "protocol",
+              "context.supplier.class", ContextSupplier.class.getName(),
+"protocol",
               Credential.TLS_PROTOCOL,
               "enabledProtocols",
               Credential.TLS_PROTOCOL,
@@ -41,7 +63,7 @@ public final class ZooKeeperTls {
               "false")
           .forEach((key, value) -> System.setProperty(prefix + key, value));
     }
-    System.setProperty("zookeeper.authProvider.x509", X509AuthenticationProvider.class.getName());
+    System.setProperty("zookeeper.authProvider.x509", HandshakeAuthentication.class.getName());
     System.setProperty(
         ServerCnxnFactory.ZOOKEEPER_SERVER_CNXN_FACTORY, NettyServerCnxnFactory.class.getName());
     System.setProperty(

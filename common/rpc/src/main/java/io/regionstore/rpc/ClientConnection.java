@@ -229,6 +229,16 @@ final class ClientConnection extends Connection {
     }
   }
 
+  /** Closes the connection after its calls have ended. Returns false while it is connecting. */
+  boolean tryRetire() {
+    if (state == State.OPEN) {
+      state = State.RETIRED;
+      client.removeRoute(this);
+      closeIfDrained();
+    }
+    return state != State.CONNECTING;
+  }
+
   /** Closes the connection and fails its calls. */
   void close(String reason) {
     close(state == State.CONNECTING ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN, reason);

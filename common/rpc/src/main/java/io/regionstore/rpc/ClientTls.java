@@ -1,5 +1,7 @@
 package io.regionstore.rpc;
 
+import java.util.concurrent.Executor;
+import java.security.cert.X509Certificate;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslContext;
@@ -21,8 +23,9 @@ final class ClientTls {
   ClientTls(Credential credential) {
     this.credential = credential;
     this.hasServerCredential = credential.isServerCertificate(credential.getCertificate());
-    this.context = credential.buildContext(credential.configureClient());
-  }
+    this.context = credential.buildContext(credential::configureClient); }
+
+ Credential getCredential() { return credential; }
 
   boolean hasServerCredential() {
     return hasServerCredential;

@@ -1,5 +1,10 @@
 package io.regionstore.rpc;
 
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import io.regionstore.runtime.DerivedValue;
+import java.util.function.Consumer;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
@@ -19,7 +24,7 @@ import javax.net.ssl.SSLException;
 
 /**
  * The TLS identity of a server or client, and the certificate authorities that it trusts.
- * Immutable. It is a directory of PEM files:
+ * Thread-safe. It is a directory of PEM files:
  *
  * <pre>
  * identity.pem   the private key (PKCS #8) and its certificate; only the owner has access
@@ -29,6 +34,8 @@ import javax.net.ssl.SSLException;
  *
  * <p>The server authority belongs to one cluster, and all its servers trust each other fully. So a
  * connection verifies the issuer of the server's certificate, and not its host name.
+ *
+ * <p>While a client or server uses it, changes of the files apply to new connections within seconds.
  */
 public final class Credential {
   public static final String IDENTITY_FILE_NAME = "identity.pem";
@@ -37,16 +44,11 @@ public final class Credential {
   public static final String TLS_PROTOCOL = "TLSv1.3";
 
   private final Path directory;
-  private final X509Certificate certificate;
-  private final PrivateKey privateKey;
-  private final List<X509Certificate> serverAuthorities;
+  private final CredentialReloader reloader;
 
   private Credential(Path directory) {
     this.directory = directory;
-    this.certificate = PemFile.readCertificates(getIdentityFile()).get(0);
-    this.privateKey =
-        PemFile.readPrivateKey(getIdentityFile(), certificate.getPublicKey().getAlgorithm());
-    this.serverAuthorities = PemFile.readCertificates(getServerAuthorityFile());
+    this.reloader = new CredentialReloader(directory);
   }
 
   /**
@@ -75,70 +77,82 @@ public final class Credential {
   }
 
   public X509Certificate getCertificate() {
-    return certificate;
+    return reloader.getContent().certificate();
+  }
+
+  /** Returns the authorities of servers and, in a server's credential, those of clients. */
+  public List<X509Certificate> listAuthorities() {
+    CredentialContent content = reloader.getContent();
+    return Stream.concat(content.serverAuthorities().stream(), content.clientAuthorities().stream()).toList();
   }
 
   /** Returns whether a server authority has signed {@code peerCertificate}. */
   public boolean isServerCertificate(X509Certificate peerCertificate) {
-    return serverAuthorities.stream().anyMatch(authority -> isSignedBy(peerCertificate, authority));
+    return reloader.getContent().isServerCertificate(peerCertificate);
   }
 
-  /** Returns the configuration of a port that accepts only the cluster's servers and clients. */
+  /** Returns the current configuration of a port that accepts only the cluster's servers and clients. */
   public SslContextBuilder configureServer() {
-    var authorities = new ArrayList<>(serverAuthorities);
-    authorities.addAll(PemFile.readCertificates(directory.resolve(CLIENT_CA_FILE_NAME)));
-    return SslContextBuilder.forServer(privateKey, certificate)
+    CredentialContent content = reloader.getContent();
+    if (content.clientAuthorities().isEmpty()) {
+      throw PemFile.createError(directory.resolve(CLIENT_CA_FILE_NAME), "it does not exist");
+    }
+    return SslContextBuilder.forServer(content.privateKey(), content.certificate())
         .protocols(TLS_PROTOCOL)
-        .trustManager(authorities)
+        .trustManager(listAuthorities())
         .clientAuth(ClientAuth.REQUIRE);
   }
 
-  /** Returns the configuration of connections to the cluster's servers. */
+  /** Returns the current configuration of connections to the cluster's servers. */
   public SslContextBuilder configureClient() {
+    CredentialContent content = reloader.getContent();
     return SslContextBuilder.forClient()
         .protocols(TLS_PROTOCOL)
-        .keyManager(privateKey, certificate)
-        .trustManager(serverAuthorities)
+        .keyManager(content.privateKey(), content.certificate())
+        .trustManager(content.serverAuthorities())
         .endpointIdentificationAlgorithm(null);
   }
 
-  /** Builds {@code configuration} for a library that uses the JDK's TLS classes. */
-  public SSLContext buildJdkContext(SslContextBuilder configuration) {
-    return ((JdkSslContext) buildContext(configuration.sslProvider(SslProvider.JDK))).context();
+  /** As {@link #buildContext}, for a library that uses the JDK's TLS classes. */
+  public SSLContext buildJdkContext(Supplier<SslContextBuilder> configurer) {
+    return createReloadingContext(() -> configurer.get().sslProvider(SslProvider.JDK)).createJdkContext();
   }
 
-  /** Builds {@code configuration}, or throws {@code INVALID_ARGUMENT}. */
-  public SslContext buildContext(SslContextBuilder configuration) {
-    try {
-      return configuration.build();
-    } catch (SSLException exception) {
-      throw PemFile.createError(directory, exception.toString());
-    }
+  /**
+   * Returns a context that calls {@code configurer} now and after each reload, or throws {@code INVALID_ARGUMENT}.
+   */
+  public SslContext buildContext(Supplier<SslContextBuilder> configurer) {
+    return createReloadingContext(configurer);
   }
 
   /** Describes why the certificate is not valid at this time. Empty if it is valid. */
   public Optional<String> findValidityError() {
-    Instant now = Instant.now();
-    Instant notBefore = certificate.getNotBefore().toInstant();
-    Instant notAfter = certificate.getNotAfter().toInstant();
-    if (now.isAfter(notAfter)) {
-      return Optional.of("the certificate expired at " + notAfter);
-    }
-    return now.isBefore(notBefore)
-        ? Optional.of(
-            "the certificate is valid from %s, and the clock shows %s".formatted(notBefore, now))
-        : Optional.empty();
+    return reloader.getContent().findValidityError();
   }
 
-  private static boolean isSignedBy(X509Certificate certificate, X509Certificate authority) {
-    if (!certificate.getIssuerX500Principal().equals(authority.getSubjectX500Principal())) {
-      return false;
-    }
+  /** Describes why the directory's current files are not in use. */
+  public Optional<String> findReloadError() {
+    return reloader.findError();
+  }
+
+  /** {@code check} throws a {@link StoreException} to reject a reloaded certificate. */
+  public void setReloadCheck(Consumer<X509Certificate> check) {
+    reloader.setCertificateCheck(check);
+  }
+
+  void requestReload(Executor blockingExecutor) {
+    reloader.requestRead(blockingExecutor);
+  }
+
+  private ReloadingSslContext createReloadingContext(Supplier<SslContextBuilder> configurer) {
+    return new ReloadingSslContext(new DerivedValue<>(reloader::getContent, content -> buildFixedContext(configurer.get())));
+  }
+
+  private SslContext buildFixedContext(SslContextBuilder configuration) {
     try {
-      certificate.verify(authority.getPublicKey());
-      return true;
-    } catch (GeneralSecurityException invalidSignature) {
-      return false;
+      return configuration.build();
+    } catch (SSLException exception) {
+      throw PemFile.createError(directory, exception.toString());
     }
   }
 

@@ -166,7 +166,7 @@ public final class NettyRuntime implements AutoCloseable {
       Address address, Credential credential, Function<X509Certificate, CallGuard> guardFactory) {
     bindPort(
         address,
-        new ServerTls(credential.buildContext(credential.configureServer()), guardFactory));
+        new ServerTls(credential.buildContext(credential::configureServer), guardFactory));
   }
 
   /** Makes outbound connections use mutual TLS. It must precede the first call. */

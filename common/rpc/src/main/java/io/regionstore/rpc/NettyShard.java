@@ -36,7 +36,7 @@ public final class NettyShard {
     clients.add(client);
     server = new RpcServer(sockets.getLoop(), sockets.getMemory(), maxConnectionCount);
     PeriodicTasks.repeatAtInterval(
-        environment, Duration.ofSeconds(1), () -> true, this::closeIdleConnections);
+        environment, Duration.ofSeconds(1), () -> true, this::maintainConnections);
   }
 
   public Environment getEnvironment() {
@@ -68,7 +68,8 @@ public final class NettyShard {
     server.close();
   }
 
-  private void closeIdleConnections() {
+  private void maintainConnections() {
+ clients.forEach(RpcClient::refreshCredential);
     clients.forEach(RpcClient::closeIdleConnections);
     server.closeIdleConnections();
   }

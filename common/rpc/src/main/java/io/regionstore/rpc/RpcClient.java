@@ -1,5 +1,6 @@
 package io.regionstore.rpc;
 
+import java.security.cert.X509Certificate;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.netty.channel.Channel;
@@ -52,7 +53,10 @@ final class RpcClient {
   /** Includes retired connections, which have no route. */
   private final Set<ClientConnection> connections = new LinkedHashSet<>();
 
-  private @Nullable ClientTls tls;
+  /** Opened with an earlier certificate, whose expiry would make the server reject their calls. */
+  private final Set<ClientConnection> outdatedConnections = new LinkedHashSet<>();
+
+  private @Nullable ClientTls tls; private @Nullable X509Certificate lastCertificate;
   private boolean isClosed;
 
   RpcClient(Sockets sockets, EventLoop loop, Executor resolverExecutor, int maxConnectionCount) {
@@ -76,7 +80,7 @@ final class RpcClient {
   }
 
   void enableTls(ClientTls tls) {
-    this.tls = tls;
+    this.tls = tls; lastCertificate = tls.getCredential().getCertificate();
   }
 
   <Q, R> CompletableFuture<R> sendCall(
@@ -112,6 +116,21 @@ final class RpcClient {
 
   void closeIdleConnections() {
     List.copyOf(connections).forEach(ClientConnection::closeIfIdle);
+  }
+
+  /** Only a client's connections are replaced: a server's outlive their certificate. */
+  void refreshCredential() {
+    if (tls == null) {
+      return;
+    }
+    Credential credential = tls.getCredential();
+    credential.requestReload(resolverExecutor);
+    X509Certificate certificate = credential.getCertificate();
+    if (!certificate.equals(lastCertificate) && !tls.hasServerCredential()) {
+      outdatedConnections.addAll(connections);
+    }
+    lastCertificate = certificate;
+    outdatedConnections.removeIf(ClientConnection::tryRetire);
   }
 
   void close() {

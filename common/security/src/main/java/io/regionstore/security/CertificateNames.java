@@ -40,13 +40,16 @@ public final class CertificateNames {
   public static boolean hasHost(X509Certificate certificate, String host) {
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
     String expectedName = literal == null ? host : literal.getHostAddress();
+    return listHosts(certificate).stream().anyMatch(expectedName::equalsIgnoreCase);
+  }
+
+  /** Returns the subject's alternative names, or none if they are malformed. */
+  static List<String> listHosts(X509Certificate certificate) {
     try {
       Collection<List<?>> names = certificate.getSubjectAlternativeNames();
-      return names != null
-          && names.stream()
-              .anyMatch(name -> expectedName.equalsIgnoreCase(String.valueOf(name.get(1))));
+      return names == null ? List.of() : names.stream().map(name -> String.valueOf(name.get(1))).toList();
     } catch (CertificateParsingException malformed) {
-      return false;
+      return List.of();
     }
   }
 }

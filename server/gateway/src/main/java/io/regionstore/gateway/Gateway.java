@@ -114,7 +114,7 @@ public final class Gateway implements Service {
     if (credential != null) {
       builder.sslContext(
           credential.buildContext(
-              GrpcSslContexts.configure(credential.configureServer())
+              () -> GrpcSslContexts.configure(credential.configureServer())
                   .protocols(Credential.TLS_PROTOCOL)));
     }
     var callerInterceptor = new CallerInterceptor(credential);

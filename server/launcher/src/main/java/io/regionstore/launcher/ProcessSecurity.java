@@ -1,5 +1,6 @@
 package io.regionstore.launcher;
 
+import java.security.cert.X509Certificate;
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.coordination.ProcessContext;
@@ -65,12 +66,17 @@ final class ProcessSecurity {
           "%s is not a server credential: no authority in %s has signed it"
               .formatted(credential, Credential.SERVER_CA_FILE_NAME));
     }
-    if (!CertificateNames.hasHost(credential.getCertificate(), address.host())) {
+    checkHost(credential, credential.getCertificate(), address);
+    credential.setReloadCheck(certificate -> checkHost(credential, certificate, address));
+    return credential;
+  }
+
+  private static void checkHost(Credential credential, X509Certificate certificate, Address address) {
+    if (!CertificateNames.hasHost(certificate, address.host())) {
       throw createError(
           "the credential %s was not issued for %s, the host of %s. Run 'regionstore security issue-server %s'"
               .formatted(credential, address.host(), ServerSettings.ADDRESS.key(), address.host()));
     }
-    return credential;
   }
 
   /**
@@ -203,7 +209,7 @@ final class ProcessSecurity {
     Instant expiry = credential.getCertificate().getNotAfter().toInstant();
     if (Instant.now().plus(EXPIRY_WARNING_PERIOD).isAfter(expiry)) {
       LOGGER.warn(
-          "The credential {} expires at {}. Renew it, and restart this process",
+          "The credential {} expires at {}. Renew it",
           credential,
           expiry);
     }

@@ -92,7 +92,7 @@ public final class RollingRestart {
         .map(Credential::load)
         .ifPresent(
             credential ->
-                builder.sslContext(credential.buildJdkContext(credential.configureClient())));
+                builder.sslContext(credential.buildJdkContext(credential::configureClient)));
     return builder.build();
   }
 

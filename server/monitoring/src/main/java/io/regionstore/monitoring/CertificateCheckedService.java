@@ -1,5 +1,6 @@
 package io.regionstore.monitoring;
 
+import java.security.cert.X509Certificate;
 import io.regionstore.rpc.Credential;
 import io.regionstore.runtime.MetricSink;
 import io.regionstore.runtime.Service;
@@ -33,7 +34,7 @@ public record CertificateCheckedService(Service delegate, Credential credential)
   public Optional<String> findUnreadyReason() {
     return credential
         .findValidityError()
-        .map(error -> error + ". Renew it, and restart this process")
+        .map(error -> error + ". Renew it" + credential.findReloadError().map(cause -> ": " + cause).orElse(""))
         .or(delegate::findUnreadyReason);
   }
 
@@ -60,5 +61,14 @@ public record CertificateCheckedService(Service delegate, Credential credential)
   @Override
   public void reportMetrics(MetricSink sink) {
     delegate.reportMetrics(sink);
+    sink.addGauge("certificate.expiry.timestamp.seconds", "When the certificate in use expires", getExpirySeconds(credential.getCertificate()), "issuer", credential.getCertificate().getIssuerX500Principal().getName());
+    for (X509Certificate authority : credential.listAuthorities()) {
+      sink.addGauge("authority.expiry.timestamp.seconds", "When a trusted authority expires", getExpirySeconds(authority), "authority", authority.getSubjectX500Principal().getName());
+    }
+    sink.addGauge("credential.reload.failed", "1 while the credential's files are unusable", credential.findReloadError().isPresent() ? 1 : 0);
+  }
+
+  private static double getExpirySeconds(X509Certificate certificate) {
+    return (double) certificate.getNotAfter().toInstant().getEpochSecond();
   }
 }

@@ -38,7 +38,7 @@ final class HttpSecurity {
     Credential credential = accessControl.getCredential();
     HttpsServer server = HttpsServer.create(address, 0);
     server.setHttpsConfigurator(
-        new HttpsConfigurator(credential.buildJdkContext(credential.configureServer())) {
+        new HttpsConfigurator(credential.buildJdkContext(credential::configureServer)) {
           @Override
           public void configure(HttpsParameters connection) {
             SSLParameters parameters = getSSLContext().getDefaultSSLParameters();

@@ -171,7 +171,7 @@ public final class Monitoring {
     NodeWaits.reportMetrics(target.service(), scrape);
     pauseMonitor.reportMetrics(scrape);
     target.transport().reportMetrics(scrape);
-    target.service().reportMetrics(scrape);
+    checkedService.reportMetrics(scrape);
     return scrape;
   }
 

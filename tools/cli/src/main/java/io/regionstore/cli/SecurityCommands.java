@@ -1,5 +1,6 @@
 package io.regionstore.cli;
 
+import java.util.Locale;
 import io.regionstore.commandsupport.ClientArguments;
 import io.regionstore.commandsupport.OutputArguments;
 import io.regionstore.options.ParsingConverter;
@@ -39,7 +40,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       SecurityCommands.Init.class,
       SecurityCommands.IssueServer.class,
-      SecurityCommands.IssueClient.class,
+      SecurityCommands.IssueClient.class, SecurityCommands.ReplaceAuthorities.class,
       SecurityCommands.GrantRights.class,
       SecurityCommands.RevokeRights.class,
       SecurityCommands.ListRights.class
@@ -50,7 +51,7 @@ final class SecurityCommands {
 
   /** A command that works on files, and needs no running cluster. */
   @Command(footerHeading = "%nExample:%n")
-  abstract static class IssueCommand implements Callable<Integer> {
+  abstract static class DirectoryCommand implements Callable<Integer> {
     @Mixin private OutputArguments output;
 
     @Option(
@@ -60,14 +61,6 @@ final class SecurityCommands {
             "Holds the authorities and the issued credentials. Default: ./regionstore-data/security,"
                 + " that of the default local cluster.")
     private Path directory = Path.of("regionstore-data", "security");
-
-    @Option(
-        names = "--valid-for",
-        paramLabel = "DURATION",
-        defaultValue = SecurityDirectory.DEFAULT_VALIDITY,
-        converter = ParsingConverter.ToDuration.class,
-        description = "The time until the certificate expires. Default: ${DEFAULT-VALUE}.")
-    Duration validity;
 
     /** Returns the directories of the new credentials. */
     abstract List<Path> issueCredentials(SecurityDirectory securityDirectory) throws IOException;
@@ -81,6 +74,17 @@ final class SecurityCommands {
       return ExitCode.OK;
     }
   }
+
+  abstract static class IssueCommand extends DirectoryCommand {
+    @Option(
+        names = "--valid-for",
+        paramLabel = "DURATION",
+        defaultValue = SecurityDirectory.DEFAULT_VALIDITY,
+        converter = ParsingConverter.ToDuration.class,
+        description = "The time until the certificate expires. Default: ${DEFAULT-VALUE}.")
+    Duration validity;
+
+}
 
   @Command(
       name = "init",
@@ -133,6 +137,38 @@ final class SecurityCommands {
     @Override
     List<Path> issueCredentials(SecurityDirectory directory) throws IOException {
       return List.of(directory.issueClient(clientName, validity));
+    }
+  }
+
+  @Command(
+      name = "replace-authorities",
+      description = {
+        "Run one step of replacing both authorities while the cluster serves.",
+        "After each step, copy every listed credential to its machine or client."
+      },
+      footer = "  regionstore security replace-authorities prepare")
+  static final class ReplaceAuthorities extends DirectoryCommand {
+    enum Step {
+      PREPARE, SWITCH, FINISH;
+
+      @Override
+      public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+      }
+    }
+
+    @Parameters(
+        paramLabel = "STEP",
+        description = "prepare trusts new authorities too, switch lets them issue every credential, and finish removes the old ones.")
+    private Step step;
+
+    @Override
+    List<Path> issueCredentials(SecurityDirectory directory) throws IOException {
+      return switch (step) {
+        case PREPARE -> directory.prepareReplacement();
+        case SWITCH -> directory.switchAuthorities();
+        case FINISH -> directory.finishReplacement();
+      };
     }
   }
 

@@ -1,5 +1,14 @@
 package io.regionstore.cli;
 
+import io.regionstore.rpc.Credential;
+import java.net.URI;
+import java.net.http.HttpResponse;
+import com.google.bigtable.admin.v2.ListTablesRequest;
+import com.google.bigtable.admin.v2.BigtableTableAdminGrpc;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.nio.file.Files;
+import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -91,6 +100,41 @@ class ReconfigurationTest {
       assertThat(status.get("feature_level").asInt()).isEqualTo(Feature.SUPPORTED_LEVEL);
       assertThat(status.get("supported_feature_level").asInt()).isEqualTo(Feature.SUPPORTED_LEVEL);
       assertThat(result.errors()).as("the warning of processes without the level").isEmpty();
+    }
+  }
+
+  @Test
+  void replacesAuthoritiesWithoutRestart(@TempDir Path oldAdminDirectory) throws IOException {
+    Path adminDirectory = cluster.getClientDirectory("admin");
+    Files.copy(adminDirectory.resolve(Credential.IDENTITY_FILE_NAME), oldAdminDirectory.resolve(Credential.IDENTITY_FILE_NAME));
+    List<OptionalLong> expectedPids = listPids();
+
+    for (String step : List.of("prepare", "switch", "finish")) {
+      CommandResult.execute("security replace-authorities " + step, "--directory", directory.resolve("security").toString()).expectSuccess();
+      Credential expected = Credential.load(cluster.getServerDirectory());
+      await().atMost(SecureTestCluster.TIMEOUT).untilAsserted(() -> assertEveryProcessUses(expected));
+    }
+
+    assertThat(listPids()).isEqualTo(expectedPids);
+    Files.copy(adminDirectory.resolve(Credential.SERVER_CA_FILE_NAME), oldAdminDirectory.resolve(Credential.SERVER_CA_FILE_NAME));
+    cluster.executeWithCredential(oldAdminDirectory.toString(), "table list").expectError(1, "did not accept");
+    cluster.callGateway("admin", channel -> assertThat(BigtableTableAdminGrpc.newBlockingStub(channel).listTables(ListTablesRequest.newBuilder().setParent("projects/p/instances/i").build()).getTablesList()).hasSize(1));
+    // These open new connections to the other coordinators' client, election and quorum ports.
+    for (String name : List.of("file-server-1", "coordinator-1")) {
+      cluster.getProcesses().signalProcess(name, Signal.KILL);
+      cluster.getProcesses().startProcess(name);
+      execute("node check-stop --wait 3m " + name.replace('1', '2')).expectSuccess();
+    }
+  }
+
+  private static void assertEveryProcessUses(Credential expected) throws IOException, InterruptedException {
+    try (var client = HttpClient.newBuilder().sslContext(expected.buildJdkContext(expected::configureClient)).build()) {
+      for (ProcessStatus process : cluster.getProcesses().listProcesses()) {
+        URI uri = URI.create("https://" + process.role().getHttpAddress(process.address()) + "/metrics");
+        String metrics = client.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString()).body();
+        assertThat(metrics).contains("regionstore_certificate_expiry_timestamp_seconds{issuer=\"" + expected.getCertificate().getIssuerX500Principal().getName(), "regionstore_credential_reload_failed 0");
+        assertThat(metrics.lines().filter(line -> line.startsWith("regionstore_authority_expiry_timestamp_seconds"))).hasSameSizeAs(expected.listAuthorities());
+      }
     }
   }
 

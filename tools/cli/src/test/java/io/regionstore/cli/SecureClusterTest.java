@@ -474,7 +474,7 @@ class SecureClusterTest {
   private static void readOverTls(Path credentialDirectory, int port, int timeoutMillis)
       throws IOException {
     var credential = Credential.load(credentialDirectory);
-    SSLContext context = credential.buildJdkContext(credential.configureClient());
+    SSLContext context = credential.buildJdkContext(credential::configureClient);
     try (var socket = (SSLSocket) context.getSocketFactory().createSocket(HOST, port)) {
       socket.startHandshake();
       socket.setSoTimeout(timeoutMillis);
