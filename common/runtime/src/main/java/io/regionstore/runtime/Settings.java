@@ -1,18 +1,51 @@
 package io.regionstore.runtime;
 
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The configuration of one process, as text by key. */
-public record Settings(Map<String, String> values) {
-  public Settings {
-    values = Collections.unmodifiableMap(new TreeMap<>(values));
+/**
+ * The configuration of one process, as text by key. In a server, the values of the live settings change
+ * while it runs, also in the objects that are derived from its own. Thread-safe.
+ */
+public final class Settings {
+  private final Supplier<Map<String, String>> valueSupplier;
+
+  public Settings(Map<String, String> values) {
+    Map<String, String> copy = Collections.unmodifiableMap(new TreeMap<>(values));
+    valueSupplier = () -> copy;
+  }
+
+  private Settings(Supplier<Settings> source) {
+    valueSupplier = () -> source.get().values();
+  }
+
+  /** Returns settings that always have the values of the current result of {@code source}. */
+  public static Settings createView(Supplier<Settings> source) {
+    return new Settings(source);
+  }
+
+  /** Returns the current values. The map is immutable. */
+  public Map<String, String> values() {
+    return valueSupplier.get();
+  }
+
+  /** Returns the source of a live setting's current value. It parses the text only after a change. */
+  public <T> Supplier<T> watchValue(Setting<T> setting) {
+    return new DerivedValue<>(valueSupplier, values -> new Settings(values).get(setting));
+  }
+
+  /** Returns a view of the result of {@code function}, which runs again after each change. */
+  public Settings deriveSettings(UnaryOperator<Settings> function) {
+    return createView(new DerivedValue<>(valueSupplier, values -> function.apply(new Settings(values))));
   }
 
   /** Parses the value of {@code setting}. Callers on a hot path keep the result. */
   public <T> T get(Setting<T> setting) {
-    String text = values.getOrDefault(setting.key(), setting.defaultText());
+    Map<String, String> values = values();
+ String text = values.getOrDefault(setting.key(), setting.defaultText());
     try {
       return setting.parser().apply(text);
     } catch (IllegalArgumentException exception) {
@@ -24,10 +57,10 @@ public record Settings(Map<String, String> values) {
     }
   }
 
-  /** Returns a copy in which {@code setting} has the value {@code text}. */
+  /** Returns a view in which {@code setting} has the value {@code text}. */
   public Settings withValue(Setting<?> setting, String text) {
-    var newValues = new TreeMap<>(values);
+    return deriveSettings(settings -> { var newValues = new TreeMap<>(settings.values());
     newValues.put(setting.key(), text);
-    return new Settings(newValues);
+    return new Settings(newValues); });
   }
 }

@@ -109,7 +109,7 @@ public final class LsmStorageEngine implements StorageEngine {
             settings.get(StorageSettings.BLOCK_CACHE_GROWTH));
     compactionPacer =
         new CompactionPacer(
-            environment.getEventLoop(), settings.get(StorageSettings.COMPACTION_RATE));
+            environment.getEventLoop(), settings.watchValue(StorageSettings.COMPACTION_RATE));
     jobResources =
         new MergeJob.Resources(
             environment,

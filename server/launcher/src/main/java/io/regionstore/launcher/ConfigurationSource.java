@@ -1,5 +1,6 @@
 package io.regionstore.launcher;
 
+import io.regionstore.runtime.Settings;
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.Coordinator;
 import io.regionstore.monitoring.configuration.ConfigurationReplica;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * gateway takes the record from its seeds, and the other roles read the coordination store.
  */
 final class ConfigurationSource {
-  private final String nodeName;
+  private final String nodeName; private final Settings settings;
   private final ConfigurationReplica replica;
   private volatile @Nullable RegisteringStore firstShardStore;
 
@@ -29,10 +30,14 @@ final class ConfigurationSource {
             .setVersion(ServerProcess.getVersion())
             .setSupportedFeatureLevel(Feature.SUPPORTED_LEVEL)
             .build();
-    replica = new ConfigurationReplica(release, refusalHandler);
+    var liveSettings = new LiveSettings(configuration.settings()); settings = liveSettings.createView();
+ replica = new ConfigurationReplica(release, liveSettings, refusalHandler);
   }
 
-  ConfigurationReplica getReplica() {
+  /** Returns the settings of the file, with the current cluster-wide values. */
+ Settings getSettings() { return settings; }
+
+ ConfigurationReplica getReplica() {
     return replica;
   }
 

@@ -118,8 +118,7 @@ record RoleFactory(
     List<Shard> otherShards =
         IntStream.range(1, runtime.getShards().size()).mapToObj(this::wrapShard).toList();
     var gateway =
-        new Gateway(
-            configuration.settings(),
+        new Gateway(configurationSource.getSettings(),
             configuration.address(),
             runtime,
             Stream.concat(Stream.of(firstShard), otherShards.stream())
@@ -166,8 +165,7 @@ record RoleFactory(
   private ProcessContext createContext(Shard shard) {
     return new ProcessContext(
         configuration.name(),
-        configuration.address().withShardIndex(shard.index()),
-        configuration.settings(),
+        configuration.address().withShardIndex(shard.index()), configurationSource.getSettings(),
         shard.environment(),
         shard.transport(),
         configurationSource.wrapStore(

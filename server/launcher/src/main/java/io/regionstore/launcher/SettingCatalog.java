@@ -48,17 +48,32 @@ public final class SettingCatalog {
 
       `regionstore server ROLE --config FILE` reads a UTF-8 properties file of `KEY=VALUE` lines.
       `regionstore cluster start --set KEY=VALUE` sets a key for every process of a local cluster. A
-      process reads its settings once, when it starts, and rejects an unknown key or an invalid value.
+      process reads its file once, when it starts, and rejects an unknown key or an invalid value.
 
       Sizes are written as `512KiB`, `64MiB` or `10GiB`, and durations as `250ms`, `60s`, `10m`, `12h`
       or `100d`. A local cluster derives its default memory sizes and thread counts from the machine.
+
+      ## Changing a running cluster
+
+      The settings that are marked live below change for the whole cluster with one command:
+
+      ```sh
+      regionstore settings set storage.compaction-rate=96MiB master.balancer-enabled=false
+      regionstore settings list
+      regionstore settings reset master.balancer-enabled
+      ```
+
+      The coordinators store these values. They take precedence over the files, also after restarts, until they are reset.
+      A command with an invalid key or value changes nothing, and a size must be from `1MiB` to `1TiB`.
+      It returns once every running process has the change, or names those that lack it after 15 s.
+      Any other setting needs a [rolling restart](upgrades.md#rolling-restart).
       """;
 
   private SettingCatalog() {}
 
   /** Throws {@code INVALID_ARGUMENT} for the first unknown key or invalid value. */
   public static void validateSettings(Settings settings) {
-    settings.values().forEach((key, value) -> settings.get(findSetting(key, value)));
+    settings.values().forEach((key, value) -> settings.get(findSetting(key, key + "=" + value)));
     var _ = S3Configuration.fromSettings(settings);
   }
 
@@ -67,18 +82,19 @@ public final class SettingCatalog {
     var page = new StringBuilder(REFERENCE_INTRODUCTION);
     for (Section section : SECTIONS) {
       page.append("\n## ").append(section.title());
-      page.append("\n\n| key | default | description |\n| --- | --- | --- |\n");
+      page.append("\n\n| key | default | live | description |\n| --- | --- | --- | --- |\n");
       for (Setting<?> setting : section.settings()) {
         String defaultText =
             setting.defaultText().isEmpty() ? "empty" : "`" + setting.defaultText() + "`";
         page.append(
-            "| `%s` | %s | %s |\n".formatted(setting.key(), defaultText, setting.description()));
+            "| `%s` | %s | %s | %s |\n".formatted(setting.key(), defaultText, LiveSettings.isLive(setting) ? "yes" : "", setting.description()));
       }
     }
     return page.toString();
   }
 
-  private static Setting<?> findSetting(String key, String value) {
+  /** Throws {@code INVALID_ARGUMENT}, which quotes {@code displayText}, for an unknown key. */
+ static Setting<?> findSetting(String key, String displayText) {
     StoreException.checkArgument(
         !REMOVED_TIMEOUT_KEYS.contains(key),
         ("the setting %1$s was removed in 0.4.0, because a timeout could lose acknowledged writes."
@@ -93,8 +109,8 @@ public final class SettingCatalog {
     if (!nearestSetting.key().equals(key)) {
       throw new StoreException(
           ErrorCode.INVALID_ARGUMENT,
-          "unknown setting %s=%s: the nearest known key is %s"
-              .formatted(key, value, nearestSetting.key()));
+          "unknown setting %s: the nearest known key is %s"
+              .formatted(displayText, nearestSetting.key()));
     }
     return nearestSetting;
   }

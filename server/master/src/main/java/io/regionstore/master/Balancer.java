@@ -57,9 +57,7 @@ final class Balancer {
   void start() {
     term.runPeriodically(DRAIN_INTERVAL, this::drainServers);
     term.runPeriodically(BALANCE_INTERVAL, regionCooldowns::removeExpired);
-    if (term.getSetting(MasterSettings.BALANCER_ENABLED)) {
-      term.runPeriodically(BALANCE_INTERVAL, this::balanceServers);
-    }
+    term.runPeriodically(BALANCE_INTERVAL, this::balanceServers);
   }
 
   /**
@@ -92,7 +90,7 @@ final class Balancer {
         (double) fencedServerCount);
   }
 
-  private void balanceServers() {
+  private void balanceServers() { if (!term.getSetting(MasterSettings.BALANCER_ENABLED)) { return; }
     slowServerDetector.updateWeights(mover.listMovingServerIds());
     // Replays stall their whole hosts. Each fence would add another, and each move a flush.
     ReplayPeriod replayPeriod = monitor.getReplayPeriod();

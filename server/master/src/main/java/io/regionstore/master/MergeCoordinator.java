@@ -64,17 +64,16 @@ final class MergeCoordinator {
   }
 
   void start(ClusterClock clock) {
-    if (term.getSetting(MasterSettings.MERGE_ENABLED)) {
+    
       term.runPeriodically(
           PLAN_INTERVAL,
           () -> {
-            if (clock.isSynchronized()) {
+if (term.getSetting(MasterSettings.MERGE_ENABLED) && clock.isSynchronized()) {
               planner
                   .findNextPairs(clock.getSynchronizedTimes().erasureMicros())
                   .forEach(this::startAutomaticMerge);
             }
           });
-    }
   }
 
   /** Completes when the merged region serves. A repeated request succeeds too. */

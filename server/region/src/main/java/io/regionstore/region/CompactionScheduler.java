@@ -1,5 +1,6 @@
 package io.regionstore.region;
 
+import java.util.function.Supplier;
 import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.region.CompactionQueue.Assessment;
@@ -36,8 +37,8 @@ final class CompactionScheduler {
   private final Compactor compactor;
   private final WriteAdmission writeAdmission;
   private final RegionCursor cursor;
-  private final int maxConcurrentCompactions;
-  private final int maxDeferredReferenceCount;
+  private final Supplier<Boolean> isEnabled; private final Supplier<Integer> maxConcurrentCompactions;
+  private final Supplier<Integer> maxDeferredReferenceCount;
 
   /** Planning every region after every compaction would take milliseconds of the event loop. */
   private final Map<Region, Assessment> assessmentsByRegion = new HashMap<>();
@@ -55,11 +56,8 @@ final class CompactionScheduler {
     this.compactor = compactor;
     cursor = new RegionCursor(host.regions());
     this.writeAdmission = writeAdmission;
-    maxDeferredReferenceCount = host.settings().get(RegionSettings.MAX_DEFERRED_REFERENCES);
-    maxConcurrentCompactions =
-        host.settings().get(RegionSettings.AUTOMATIC_COMPACTION)
-            ? host.settings().get(RegionSettings.MAX_CONCURRENT_COMPACTIONS)
-            : 0;
+    maxDeferredReferenceCount = host.settings().watchValue(RegionSettings.MAX_DEFERRED_REFERENCES);
+    isEnabled = host.settings().watchValue(RegionSettings.AUTOMATIC_COMPACTION); maxConcurrentCompactions = host.settings().watchValue(RegionSettings.MAX_CONCURRENT_COMPACTIONS);
   }
 
   void start() {
@@ -154,13 +152,13 @@ final class CompactionScheduler {
       return 1;
     }
     int referenceCount = host.regions().getSharedFileUsage().getReferenceCount();
-    return referenceCount > maxDeferredReferenceCount
-        ? 1 - (double) maxDeferredReferenceCount / referenceCount
+    return referenceCount > maxDeferredReferenceCount.get()
+        ? 1 - (double) maxDeferredReferenceCount.get() / referenceCount
         : 0;
   }
 
   private boolean hasFreeSlot() {
-    return compactor.getUsedSlotCount() < maxConcurrentCompactions;
+    return isEnabled.get() && compactor.getUsedSlotCount() < maxConcurrentCompactions.get();
   }
 
   /**
@@ -187,7 +185,7 @@ final class CompactionScheduler {
     }
     Assessment assessment = assessmentsByRegion.get(region);
     dequeueAssessment(assessment);
-    if (maxConcurrentCompactions == 0 || !canCompact(region)) {
+    if (!isEnabled.get() || !canCompact(region)) {
       return;
     }
     if (assessment == null || !isCurrent(assessment)) {

@@ -1,5 +1,6 @@
 package io.regionstore.region;
 
+import java.util.function.Supplier;
 import static io.regionstore.protocol.FileReferences.isPartOf;
 import static io.regionstore.protocol.FileReferences.sumSizes;
 
@@ -52,10 +53,11 @@ final class Compactor {
   Compactor(HostContext host, JobCommitter jobCommitter) {
     this.host = host;
     this.jobCommitter = jobCommitter;
-    referenceThrottle =
+    Supplier<Integer> referencesPerSecond = host.settings().watchValue(RegionSettings.REFERENCE_REWRITE_RATE);
+ referenceThrottle =
         new Throttle(
             host.environment().getEventLoop(),
-            host.settings().get(RegionSettings.REFERENCE_REWRITE_RATE));
+            referencesPerSecond::get);
   }
 
   int getRunningCount() {

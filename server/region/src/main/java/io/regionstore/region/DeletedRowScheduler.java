@@ -32,13 +32,11 @@ final class DeletedRowScheduler {
   }
 
   void start() {
-    if (host.settings().get(RegionSettings.AUTOMATIC_COMPACTION)) {
-      host.repeatWhileRunning(CHECK_INTERVAL, this::startRewrite);
-    }
+    host.repeatWhileRunning(CHECK_INTERVAL, this::startRewrite);
   }
 
   private void startRewrite() {
-    if (lastRewrite.isDone()) {
+    if (lastRewrite.isDone() && host.settings().get(RegionSettings.AUTOMATIC_COMPACTION)) {
       cursor.takeNextRegions().stream()
           .filter(DeletedRowScheduler::isRewriteDue)
           .findFirst()

@@ -1,5 +1,6 @@
 package io.regionstore.region;
 
+import java.util.function.Supplier;
 import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Throttle;
@@ -53,7 +54,7 @@ final class FlushScheduler {
   private final long flushSizeBytes;
   private final long memoryThresholdBytes;
   private final long logMaxSizeBytes;
-  private final int maxConcurrentFlushes;
+  private final Supplier<Integer> maxConcurrentFlushes;
 
   /** The tables of this scheduler's running flushes. Other flushes delay only their own regions. */
   private final Set<Long> flushingTableIds = new HashSet<>();
@@ -74,7 +75,7 @@ final class FlushScheduler {
     // The other half takes the writes that arrive during the flush.
     memoryThresholdBytes = memoryBytes / 2;
     logMaxSizeBytes = host.settings().get(RegionSettings.LOG_MAX_SIZE);
-    maxConcurrentFlushes = host.settings().get(RegionSettings.MAX_CONCURRENT_FLUSHES);
+    maxConcurrentFlushes = host.settings().watchValue(RegionSettings.MAX_CONCURRENT_FLUSHES);
   }
 
   void start() {
@@ -132,7 +133,7 @@ final class FlushScheduler {
     List<TableFlush> largestTables = isMemoryScarce ? selectLargestTables(tables) : List.of();
     List<TableFlush> flushes = largestTables.isEmpty() ? selectDueFlushes(tables) : largestTables;
     for (List<TableFlush> batch : FlushBatches.partition(flushes, TableFlush::sumUnflushedBytes)) {
-      if (runningBatchCount < maxConcurrentFlushes) {
+      if (runningBatchCount < maxConcurrentFlushes.get()) {
         startBatch(batch);
       }
     }

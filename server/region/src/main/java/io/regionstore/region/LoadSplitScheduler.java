@@ -1,5 +1,6 @@
 package io.regionstore.region;
 
+import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.KeyRange;
@@ -24,8 +25,8 @@ final class LoadSplitScheduler {
 
   private final HostContext host;
   private final Splitter splitter;
-  private final long minOperationCount;
-  private final int maxRegionCount;
+  private final Supplier<Integer> minOperationsPerSecond;
+  private final Supplier<Integer> maxRegionCount;
   private Map<Long, Long> operationCountsByRegionId = Map.of();
   private @Nullable Region sampledRegion;
   private List<ByteString> previousKeys = List.of();
@@ -33,8 +34,8 @@ final class LoadSplitScheduler {
   LoadSplitScheduler(HostContext host, Splitter splitter) {
     this.host = host;
     this.splitter = splitter;
-    minOperationCount = host.settings().get(RegionSettings.SPLIT_LOAD) * INTERVAL.toSeconds();
-    maxRegionCount = host.settings().get(RegionSettings.LOAD_SPLIT_MAX_REGION_COUNT);
+    minOperationsPerSecond = host.settings().watchValue(RegionSettings.SPLIT_LOAD);
+    maxRegionCount = host.settings().watchValue(RegionSettings.LOAD_SPLIT_MAX_REGION_COUNT);
   }
 
   void start() {
@@ -87,7 +88,7 @@ final class LoadSplitScheduler {
     }
     operationCountsByRegionId = newCounts;
     return busiestRegion != null
-            && busiestCount >= Math.max((double) minOperationCount, MIN_SHARE_OF_HOST * totalCount)
+            && busiestCount >= Math.max((double) minOperationsPerSecond.get() * INTERVAL.toSeconds(), MIN_SHARE_OF_HOST * totalCount)
             && canSplitByLoad(busiestRegion)
         ? busiestRegion
         : null;
@@ -97,6 +98,6 @@ final class LoadSplitScheduler {
   private boolean canSplitByLoad(Region region) {
     return !host.hasRestriction(GrowthRestriction.NO_SPLITS)
         && host.getSchema(region.getTableId()).getMaxRegionSizeBytes() != Long.MAX_VALUE
-        && host.regions().getRanges(region.getTableId()).getValues().size() < maxRegionCount;
+        && host.regions().getRanges(region.getTableId()).getValues().size() < maxRegionCount.get();
   }
 }

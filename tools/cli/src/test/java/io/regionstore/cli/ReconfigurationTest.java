@@ -1,5 +1,7 @@
 package io.regionstore.cli;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import io.regionstore.rpc.Credential;
 import java.net.URI;
 import java.net.http.HttpResponse;
@@ -89,6 +91,23 @@ class ReconfigurationTest {
     assertThat(refusal.output()).contains("\"may_stop\":false", "not ready: file-server-1");
     assertThat(execute("node check-stop file-server-2 --wait 3m").expectSuccess())
         .isEqualTo("file-server-2 may stop now\n");
+  }
+
+  @Test
+  void enablesBalancerWithoutRestart() {
+    execute("settings set master.balancer-enabled=true storage.compaction-rate=96").expectError(1, "storage.compaction-rate=96");
+    assertThat(execute("settings list").expectSuccess()).isEmpty();
+    execute("table create skewed --family f" + IntStream.range(0, 9).mapToObj(key -> " --split-key " + key).collect(Collectors.joining())).expectSuccess();
+    for (JsonNode region : execute("region list skewed --format json").expectJsonLines()) {
+      execute("region move " + region.get("id").asText() + " --to region-server-1").expectSuccess();
+    }
+
+    CommandResult change = execute("settings set master.balancer-enabled=true --format json");
+
+    assertThat(change.expectSuccess()).isEqualTo("{\"key\":\"master.balancer-enabled\",\"value\":\"true\"}\n");
+    assertThat(change.errors()).as("the warning of processes without the change").isEmpty();
+    await().atMost(Duration.ofMinutes(3)).pollInterval(Duration.ofSeconds(1)).until(() -> execute("region list skewed").expectSuccess().contains("region-server-2"));
+    assertThat(execute("settings reset master.balancer-enabled").expectSuccess()).isEmpty();
   }
 
   @Test

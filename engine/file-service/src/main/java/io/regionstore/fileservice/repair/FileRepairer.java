@@ -1,5 +1,6 @@
 package io.regionstore.fileservice.repair;
 
+import java.util.function.Supplier;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.FileHealthReport;
 import io.regionstore.fileservice.FileMethods;
@@ -61,7 +62,7 @@ public final class FileRepairer {
   private final Catalog catalog;
   private final ServerDirectory directory;
   private final RepairQueue queue;
-  private final Duration repairDelay;
+  private final Supplier<Duration> repairDelay;
   private final ReplicaMover mover;
   private final Optional<Rebalancer> rebalancer;
 
@@ -85,7 +86,7 @@ public final class FileRepairer {
     this.directory = client.getDirectory();
     this.queue = new RepairQueue(environment.getEventLoop());
     this.nextInventoryNanos = environment.getEventLoop().getMonotonicNanos();
-    this.repairDelay = context.settings().get(FileServiceSettings.REPAIR_DELAY);
+    this.repairDelay = context.settings().watchValue(FileServiceSettings.REPAIR_DELAY);
     this.mover = new ReplicaMover(context, client);
     this.rebalancer =
         context
@@ -352,7 +353,7 @@ public final class FileRepairer {
       if (!server.isResponsive()) {
         // A file with one copy does not wait for a server that may only be restarting.
         boolean hasSingleCopy = holders.size() == 1 && file.getSealedLength() > 0;
-        return !hasSingleCopy && !server.isUnresponsiveFor(repairDelay);
+        return !hasSingleCopy && !server.isUnresponsiveFor(repairDelay.get());
       }
       ServerStatus status = server.getStatus().orElseThrow();
       return holders.contains(server)

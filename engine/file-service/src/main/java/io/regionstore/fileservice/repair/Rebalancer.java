@@ -1,5 +1,6 @@
 package io.regionstore.fileservice.repair;
 
+import java.util.function.Supplier;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.catalog.FileRecords;
@@ -43,7 +44,7 @@ final class Rebalancer {
   private final ReplicaMover mover;
   private final RepairQueue repairQueue;
   private final Duration interval;
-  private final long maxReceivedBytes;
+  private final Supplier<Long> repairBytesPerSecond;
 
   // Owned by the running round.
   private List<String> previousServerNames = List.of();
@@ -64,9 +65,7 @@ final class Rebalancer {
     this.mover = mover;
     this.repairQueue = repairQueue;
     this.interval = interval;
-    this.maxReceivedBytes =
-        (long)
-            (0.5 * context.settings().get(FileServiceSettings.REPAIR_RATE) * interval.toSeconds());
+    this.repairBytesPerSecond = context.settings().watchValue(FileServiceSettings.REPAIR_RATE);
   }
 
   /** The first round is delayed, so that it does not compete with a failover. */
@@ -108,7 +107,8 @@ final class Rebalancer {
     Map<Long, FileRecord> files = inventory.findHealthyStoreFiles();
     var moves = new TreeMap<String, Queue<FileMove>>();
     if (serverNames.equals(previousServerNames)) {
-      var planner = new RebalancePlanner(servers, maxReceivedBytes);
+      long maxReceivedBytes = (long) (0.5 * repairBytesPerSecond.get() * interval.toSeconds());
+ var planner = new RebalancePlanner(servers, maxReceivedBytes);
       for (long fileId : previousFileIds) {
         FileRecord file = files.get(fileId);
         if (file != null) {

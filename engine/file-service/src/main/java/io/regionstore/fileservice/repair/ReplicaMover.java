@@ -1,5 +1,6 @@
 package io.regionstore.fileservice.repair;
 
+import java.util.function.Supplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.coordination.ProcessContext;
@@ -60,7 +61,7 @@ final class ReplicaMover {
 
   private final EventLoop loop;
   private final FileServiceClient client;
-  private final long repairBytesPerSecond;
+  private final Supplier<Long> repairBytesPerSecond;
   private final Set<Long> changingFileIds = new HashSet<>();
   private final Map<RemoteServer, Integer> incomingCopyCounts = new HashMap<>();
   private final Map<RemoteServer, Integer> outgoingCopyCounts = new HashMap<>();
@@ -68,7 +69,7 @@ final class ReplicaMover {
   ReplicaMover(ProcessContext context, FileServiceClient client) {
     this.loop = context.environment().getEventLoop();
     this.client = client;
-    this.repairBytesPerSecond = context.settings().get(FileServiceSettings.REPAIR_RATE);
+    this.repairBytesPerSecond = context.settings().watchValue(FileServiceSettings.REPAIR_RATE);
   }
 
   int getIncomingCopyCount(RemoteServer server) {
@@ -179,7 +180,7 @@ final class ReplicaMover {
       // All running copies may share the target's repair rate.
       Duration timeout =
           MIN_COPY_TIMEOUT.plusSeconds(
-              FileMethods.MAX_CONCURRENT_COPIES * length / repairBytesPerSecond);
+              FileMethods.MAX_CONCURRENT_COPIES * length / repairBytesPerSecond.get());
       CopyRequest.Builder request =
           CopyRequest.newBuilder().setFileId(change.fileId()).setLength(length);
       return abortOnServerFailure(

@@ -1,5 +1,6 @@
 package io.regionstore.fileservice.server;
 
+import java.util.function.LongSupplier;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.FileServiceSettings;
@@ -42,7 +43,7 @@ final class ReplicaCopier {
   private final EventLoop loop;
   private final Catalog catalog;
   private final ReplicaStore store;
-  private final long sendBytesPerSecond;
+  private final LongSupplier sendBytesPerSecond;
   private final Throttle receiveThrottle;
   private final Throttle sendThrottle;
   private final Map<Long, CompletableFuture<Void>> lastTasksByFileId = new HashMap<>();
@@ -52,10 +53,10 @@ final class ReplicaCopier {
     this.loop = context.environment().getEventLoop();
     this.catalog = catalog;
     this.store = store;
-    long receiveBytesPerSecond = context.settings().get(FileServiceSettings.REPAIR_RATE);
-    this.sendBytesPerSecond = SEND_RATE_FACTOR * receiveBytesPerSecond;
-    this.receiveThrottle = new Throttle(loop, receiveBytesPerSecond);
-    this.sendThrottle = new Throttle(loop, sendBytesPerSecond);
+    Supplier<Long> receiveBytesPerSecond = context.settings().watchValue(FileServiceSettings.REPAIR_RATE);
+    this.sendBytesPerSecond = () -> SEND_RATE_FACTOR * receiveBytesPerSecond.get();
+    this.receiveThrottle = new Throttle(loop, receiveBytesPerSecond::get);
+    this.sendThrottle = new Throttle(loop, sendBytesPerSecond::getAsLong);
   }
 
   /** Reads a range for another server's copy. */
@@ -162,7 +163,7 @@ final class ReplicaCopier {
         return context.transport().call(source, FileMethods.READ_BULK, range, READ_TIMEOUT);
       }
       long maxQueuedBytes = (long) FileMethods.MAX_CONCURRENT_COPIES * FileMethods.CHUNK_BYTES;
-      Duration timeout = READ_TIMEOUT.plusSeconds(maxQueuedBytes / sendBytesPerSecond);
+      Duration timeout = READ_TIMEOUT.plusSeconds(maxQueuedBytes / sendBytesPerSecond.getAsLong());
       return context.transport().call(source, FileMethods.READ_FOR_REPAIR, range, timeout);
     }
 

@@ -1,5 +1,6 @@
 package io.regionstore.fileservice.server;
 
+import java.util.function.Supplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
@@ -62,7 +63,7 @@ final class ReplicaService {
   private final Tombstones tombstones;
   private final TaskLimiter inventoryLoads = new TaskLimiter(1);
   private final boolean isDecommissioning;
-  private final long maxQueuedBytes;
+  private final Supplier<Long> maxQueuedBytes;
   private long queuedBytes;
   private boolean isStopped;
 
@@ -83,7 +84,7 @@ final class ReplicaService {
     this.tombstones = new Tombstones(context.environment().getEventLoop());
     this.copier = new ReplicaCopier(context, catalog, store);
     this.isDecommissioning = context.settings().get(FileServiceSettings.DECOMMISSION);
-    this.maxQueuedBytes = context.settings().get(FileServiceSettings.MAX_QUEUED_SIZE);
+    this.maxQueuedBytes = context.settings().watchValue(FileServiceSettings.MAX_QUEUED_SIZE);
   }
 
   void start() {
@@ -153,7 +154,7 @@ final class ReplicaService {
     checkDisk();
     int length = request.bytes().readableBytes();
     // Store files get half of the queue, so that they cannot cause the rejection of a log's append.
-    if (queuedBytes > (replica.isLogSegment() ? maxQueuedBytes : maxQueuedBytes / 2)) {
+    if (queuedBytes > (replica.isLogSegment() ? maxQueuedBytes.get() : maxQueuedBytes.get() / 2)) {
       throw new StoreException(
           ErrorCode.UNAVAILABLE, "the disk is overloaded: queuedBytes=" + queuedBytes);
     }

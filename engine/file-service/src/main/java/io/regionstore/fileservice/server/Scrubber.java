@@ -1,5 +1,6 @@
 package io.regionstore.fileservice.server;
 
+import java.util.function.Supplier;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.regionstore.coordination.ProcessContext;
@@ -71,8 +72,8 @@ final class Scrubber {
     this.store = store;
     this.diskMonitor = diskMonitor;
     this.period = context.settings().get(FileServiceSettings.SCRUB_PERIOD);
-    double minBytesPerSecond = context.settings().get(FileServiceSettings.SCRUB_RATE).doubleValue();
-    this.throttle = new Throttle(loop, () -> Math.max(minBytesPerSecond, requiredBytesPerSecond));
+    Supplier<Long> minBytesPerSecond = context.settings().watchValue(FileServiceSettings.SCRUB_RATE);
+    this.throttle = new Throttle(loop, () -> Math.max(minBytesPerSecond.get().doubleValue(), requiredBytesPerSecond));
     this.position = new ScrubPosition(0, environment.getWallClockMicros());
     this.nextRateUpdateNanos = loop.getMonotonicNanos();
     this.lastSaveNanos = loop.getMonotonicNanos();

@@ -1,5 +1,6 @@
 package io.regionstore.storage.job;
 
+import java.util.function.Supplier;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Throttle;
@@ -40,7 +41,7 @@ public final class CompactionPacer {
   private static final Duration MAX_PAUSE_BUDGET = Duration.ofSeconds(1);
 
   private final EventLoop loop;
-  private final long baseBytesPerSecond;
+  private final Supplier<Long> baseBytesPerSecond;
   private final Throttle throttle;
   private double flushBytesPerSecond;
   private long lastFlushNanos;
@@ -50,7 +51,7 @@ public final class CompactionPacer {
   private double pauseBudgetNanos;
   private long lastBudgetUpdateNanos;
 
-  public CompactionPacer(EventLoop loop, long baseBytesPerSecond) {
+  public CompactionPacer(EventLoop loop, Supplier<Long> baseBytesPerSecond) {
     this.loop = loop;
     this.baseBytesPerSecond = baseBytesPerSecond;
     throttle = new Throttle(loop, this::getBytesPerSecond);
@@ -116,11 +117,11 @@ public final class CompactionPacer {
 
   private double getBytesPerSecond() {
     double flushRate = getFlushBytesPerSecond();
-    return Math.clamp(
+    long baseRate = baseBytesPerSecond.get();
+ return Math.clamp(
         backlogBytes / DECAY_SECONDS
             + (runningFlushCount > 0 ? 0 : USUAL_FLUSH_RATE_FACTOR * flushRate),
-        MIN_BASE_RATE_SHARE * baseBytesPerSecond,
-        baseBytesPerSecond + MAX_FLUSH_RATE_FACTOR * flushRate);
+        MIN_BASE_RATE_SHARE * baseRate, baseRate + MAX_FLUSH_RATE_FACTOR * flushRate);
   }
 
   private double getFlushBytesPerSecond() {

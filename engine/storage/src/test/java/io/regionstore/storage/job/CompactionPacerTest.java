@@ -23,7 +23,7 @@ class CompactionPacerTest {
   private final Simulation simulation = new Simulation(1);
   private final EventLoop loop =
       simulation.startProcess("server").getContext().environment().getEventLoop();
-  private final CompactionPacer pacer = new CompactionPacer(loop, BYTES_PER_SECOND);
+  private final CompactionPacer pacer = new CompactionPacer(loop, () -> (long) BYTES_PER_SECOND);
 
   @Test
   void followsTheBacklogBetweenTheLimits() {

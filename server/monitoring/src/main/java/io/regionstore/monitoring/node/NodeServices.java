@@ -1,5 +1,6 @@
 package io.regionstore.monitoring.node;
 
+import io.regionstore.monitoring.configuration.SettingsAdmin;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.coordination.CoordinatorAdmin;
@@ -107,7 +108,8 @@ public final class NodeServices {
     transport.serve(
         OperatorMethods.CHECK_NODE_STOP, request -> stopChecker.checkStop(request.getName()));
     var configurationStore = new ConfigurationStore(context.coordinationStore());
-    new UpgradeAdmin(configurationStore, queries::listNodes).serveMethods(transport);
+    new SettingsAdmin(configurationStore, configuration).serveMethods(transport);
+ new UpgradeAdmin(configurationStore, queries::listNodes).serveMethods(transport);
     transport.serve(
         AdminMethods.DECLARE_NODE_LOST,
         AuditLog.wrapHandler(

@@ -1,5 +1,7 @@
 package io.regionstore.monitoring.node;
 
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.monitoring.configuration.SettingTarget;
 import io.regionstore.client.AsyncAdmin;
 import io.regionstore.client.ClientOptions;
 import io.regionstore.client.NodeInfo;
@@ -190,7 +192,7 @@ abstract class NodeClusterFixture {
                 .setVersion("release-" + supportedLevel)
                 .setSupportedFeatureLevel(supportedLevel)
                 .build(),
-            refusal -> refusalsByName.put(nodeName, refusal));
+            new NoSettings(), refusal -> refusalsByName.put(nodeName, refusal));
     configurationsByName.put(nodeName, configuration);
     return configuration;
   }
@@ -247,6 +249,22 @@ abstract class NodeClusterFixture {
 
   <T> T await(CompletableFuture<T> future) {
     return simulation.await(future, TIMEOUT);
+  }
+
+  /** The launcher, which has the catalog of settings, is no dependency of this module. */
+  static final class NoSettings implements SettingTarget {
+    @Override
+    public void checkKey(String key) {
+      throw new StoreException(ErrorCode.INVALID_ARGUMENT, "unknown setting " + key);
+    }
+
+    @Override
+    public void checkValue(String key, String text) {
+      checkKey(key);
+    }
+
+    @Override
+    public void applyValues(Map<String, String> textsByKey) {}
   }
 
   /** Represents a role that cannot run in a simulation. */
