@@ -1,5 +1,7 @@
 package io.regionstore.coordination;
 
+import io.regionstore.runtime.Settings;
+import java.util.ArrayList;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
@@ -33,6 +35,13 @@ record Ensemble(List<Address> members, int ownIndex) {
       }
     }
     return ensemble;
+  }
+
+  /** Returns a copy from which to take the addresses that this member binds. */
+  Ensemble withOwnListenAddress(Settings settings) {
+    var newMembers = new ArrayList<>(members);
+    newMembers.set(ownIndex, ListenAddress.selectAddress(settings, members.get(ownIndex)));
+    return new Ensemble(newMembers, ownIndex);
   }
 
   int getMemberCount() {

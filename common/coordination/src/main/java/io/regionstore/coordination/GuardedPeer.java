@@ -1,5 +1,6 @@
 package io.regionstore.coordination;
 
+import java.net.InetSocketAddress;
 import io.regionstore.coordination.CoordinatorMessages.LogPosition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -7,6 +8,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import javax.security.sasl.SaslException;
+import org.apache.zookeeper.server.quorum.MultipleAddresses;
+import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.KeeperException.NoNodeException;
 import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.common.X509Exception;
@@ -35,6 +38,8 @@ final class GuardedPeer extends QuorumPeer {
   private final IntPredicate isExcluded;
   private final Object shutdownLock = new Object();
   private boolean isShutDown;
+  private volatile @Nullable InetSocketAddress quorumListenAddress;
+  private volatile @Nullable InetSocketAddress electionListenAddress;
 
   /** True from the time in a quorum until the end of the first election after it. */
   private volatile boolean isFailover;
@@ -82,6 +87,26 @@ final class GuardedPeer extends QuorumPeer {
     setTxnFactory(files);
     setZKDatabase(database);
     fence.installHeaderWriter(this);
+  }
+
+  /** Sets the addresses to bind. The quorum verifier has the advertised ones. */
+  void setListenAddresses(InetSocketAddress quorumAddress, InetSocketAddress electionAddress) {
+    quorumListenAddress = quorumAddress;
+    electionListenAddress = electionAddress;
+  }
+
+  /** A leader binds the result, and sends it to no peer. */
+  @Override
+  public MultipleAddresses getQuorumAddress() {
+    InetSocketAddress address = quorumListenAddress;
+    return address == null ? super.getQuorumAddress() : new MultipleAddresses(address);
+  }
+
+  /** The listener binds the result. Other threads send it to peers, which connect back to it. */
+  @Override
+  public MultipleAddresses getElectionAddress() {
+    InetSocketAddress address = electionListenAddress;
+    return address != null && Thread.currentThread() instanceof QuorumCnxManager.Listener ? new MultipleAddresses(address) : super.getElectionAddress();
   }
 
   int getZnodeCount() {

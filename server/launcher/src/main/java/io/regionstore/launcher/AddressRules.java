@@ -1,5 +1,7 @@
 package io.regionstore.launcher;
 
+import io.regionstore.runtime.Setting;
+import io.regionstore.coordination.ListenAddress;
 import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
@@ -14,25 +16,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 
-/** The rules for a valid {@code server.address}. Checking them resolves host names, and blocks. */
+/** The rules for a process's addresses. Checking them resolves host names, and blocks. */
 final class AddressRules {
-  private AddressRules() {}
+  private static final int MAX_PORT = 65_535;
+
+ private AddressRules() {}
 
   /** Throws {@code INVALID_ARGUMENT} if a process of {@code role} cannot use {@code address}. */
   static void checkAddress(Role role, Address address, Settings settings) {
-    InetAddress[] hostAddresses;
-    try {
-      hostAddresses = InetAddress.getAllByName(address.host());
-    } catch (UnknownHostException exception) {
-      throw createError(address, "the host name does not resolve: " + exception.getMessage());
-    }
-    if (settings.get(ServerSettings.SECURITY_MODE).equals(ServerSettings.LOOPBACK_SECURITY_MODE)
-        && !Arrays.stream(hostAddresses).allMatch(InetAddress::isLoopbackAddress)) {
-      throw createError(
-          address,
-          "it is not a loopback address. Connections are neither authenticated nor encrypted;"
-              + " set security.mode=tls, or security.mode=none to accept that on a trusted network");
-    }
+    InetAddress[] hostAddresses = resolveAllowedAddress(ServerSettings.ADDRESS, role, address, settings);
+    resolveAllowedAddress(ListenAddress.SETTING, role, ListenAddress.selectAddress(settings, address), settings);
     if (Arrays.stream(hostAddresses).anyMatch(InetAddress::isAnyLocalAddress)) {
       throw createError(
           address, "other processes connect to this address, so it cannot be a wildcard");
@@ -41,6 +34,26 @@ final class AddressRules {
     if (hostAddresses[0].isLoopbackAddress() && role != Role.GATEWAY) {
       checkCoordinatorsAreLocal(address, hostAddresses[0], settings);
     }
+  }
+
+  private static InetAddress[] resolveAllowedAddress(Setting<?> setting, Role role, Address address, Settings settings) {
+    if (role.getHttpAddress(address).port() > MAX_PORT) {
+      throw createError(setting, address, "a %s needs %d consecutive ports".formatted(role, role.getPortCount()));
+    }
+    InetAddress[] hostAddresses;
+    try {
+      hostAddresses = InetAddress.getAllByName(address.host());
+    } catch (UnknownHostException exception) {
+      throw createError(setting, address, "the host name does not resolve: " + exception.getMessage());
+    }
+    if (settings.get(ServerSettings.SECURITY_MODE).equals(ServerSettings.LOOPBACK_SECURITY_MODE)
+        && !Arrays.stream(hostAddresses).allMatch(InetAddress::isLoopbackAddress)) {
+      throw createError(setting, 
+          address,
+          "it is not a loopback address. Connections are neither authenticated nor encrypted;"
+              + " set security.mode=tls, or security.mode=none to accept that on a trusted network");
+    }
+    return hostAddresses;
   }
 
   /**
@@ -106,9 +119,11 @@ final class AddressRules {
     }
   }
 
-  private static StoreException createError(Address address, String reason) {
+  private static StoreException createError(Address address, String reason) { return createError(ServerSettings.ADDRESS, address, reason); }
+
+  private static StoreException createError(Setting<?> setting, Address address, String reason) {
     return new StoreException(
         ErrorCode.INVALID_ARGUMENT,
-        "invalid setting %s=%s: %s".formatted(ServerSettings.ADDRESS.key(), address, reason));
+        "invalid setting %s=%s: %s".formatted(setting.key(), address, reason));
   }
 }

@@ -1,5 +1,6 @@
 package io.regionstore.launcher;
 
+import io.regionstore.coordination.ListenAddress;
 import static java.util.Objects.requireNonNull;
 
 import io.regionstore.coordination.CoordinatorSettings;
@@ -70,7 +71,7 @@ record ClusterDefinition(
   private static final List<Setting<?>> ASSIGNED_SETTINGS =
       List.of(
           ServerSettings.NAME,
-          ServerSettings.ADDRESS,
+          ServerSettings.ADDRESS, ListenAddress.SETTING,
           ServerSettings.DATA_DIRECTORY,
           ServerSettings.EVENT_LOOP_CPU,
           SecuritySettings.CREDENTIAL,

@@ -85,7 +85,7 @@ final class ProcessSecurity {
    */
   static Optional<AccessControl> listen(ServerConfiguration configuration, NettyRuntime runtime)
       throws IOException {
-    Address address = configuration.role().getRpcAddress(configuration.address());
+    Address address = configuration.role().getRpcAddress(configuration.getListenAddress());
     Credential credential = configuration.credential();
     boolean hasRpcPort = configuration.role() != Role.GATEWAY; // It binds its gRPC port itself.
     if (credential == null) {

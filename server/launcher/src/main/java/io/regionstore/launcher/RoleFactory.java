@@ -118,9 +118,7 @@ record RoleFactory(
     List<Shard> otherShards =
         IntStream.range(1, runtime.getShards().size()).mapToObj(this::wrapShard).toList();
     var gateway =
-        new Gateway(configurationSource.getSettings(),
-            configuration.address(),
-            runtime,
+        new Gateway(configurationSource.getSettings(), configuration.getListenAddress(), runtime,
             Stream.concat(Stream.of(firstShard), otherShards.stream())
                 .map(Shard::transport)
                 .toList(),

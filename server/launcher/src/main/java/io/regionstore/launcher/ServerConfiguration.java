@@ -1,5 +1,6 @@
 package io.regionstore.launcher;
 
+import io.regionstore.coordination.ListenAddress;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Credential;
 import io.regionstore.runtime.ErrorCode;
@@ -51,6 +52,11 @@ public record ServerConfiguration(
         ServerSettings.usesTls(settings)
             ? ProcessSecurity.loadCredential(settings, file, address)
             : null);
+  }
+
+  /** Returns the first address that the process binds. {@link #address} is the advertised one. */
+  public Address getListenAddress() {
+    return ListenAddress.selectAddress(settings, address);
   }
 
   /** Parses {@code ROLE CONFIGURATION_FILE}, which a local cluster passes to its main class. */

@@ -134,7 +134,7 @@ public final class ServerProcess {
         .addShutdownHook(
             new Thread(() -> stopService(service, loop, runtime, stopTimeout), "shutdown"));
     Monitoring.serve(
-        configuration.role().getHttpAddress(configuration.address()),
+        configuration.role().getHttpAddress(configuration.getListenAddress()),
         target,
         accessControl.orElse(null));
     settings.get(ServerSettings.EVENT_LOOP_CPU).ifPresent(cpu -> LoopPinner.start(loop, cpu));

@@ -1,5 +1,6 @@
 package io.regionstore.launcher;
 
+import io.regionstore.coordination.ListenAddress;
 import io.regionstore.coordination.WallClockService;
 import io.regionstore.fileservice.server.FileServer;
 import io.regionstore.rpc.Address;
@@ -18,7 +19,7 @@ public final class ServerSettings {
       new Setting<>(
           "server.address",
           "127.0.0.1:7400",
-          "Where the process listens, and where other processes and clients reach it. A"
+          "Where other processes and clients reach the process, and by default where it listens. A"
               + " coordinator also uses the next three ports. The port after these serves HTTP.",
           Address::parse);
   public static final Setting<String> NAME =
@@ -83,7 +84,7 @@ public final class ServerSettings {
 
   public static final List<Setting<?>> ALL =
       List.of(
-          ADDRESS,
+          ADDRESS, ListenAddress.SETTING,
           NAME,
           WallClockService.HOST_ID,
           DATA_DIRECTORY,

@@ -1,5 +1,7 @@
 package io.regionstore.launcher;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -58,6 +60,18 @@ class ServerConfigurationTest {
   void rejectsNonLoopbackAddressByDefault() {
     assertThatThrownBy(() -> load(Role.MASTER, "server.address=0.0.0.0:9"))
         .hasMessageContainingAll("not a loopback address", "security.mode=none");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', 127.0.0.1:7400", "0.0.0.0, 0.0.0.0:7400", "[::], [::]:7400", "0.0.0.0:9, 0.0.0.0:9"})
+  void selectsListenAddress(String text, String expectedAddress) throws IOException {
+    assertThat(load(Role.MASTER, "security.mode=none\nserver.listen-address=" + text).getListenAddress()).hasToString(expectedAddress);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.0.0.0, not a loopback address", "127.0.0.1:65535, needs 2 consecutive ports", ":9, expected HOST:PORT"})
+  void rejectsInvalidListenAddress(String text, String expectedMessage) {
+    assertThatThrownBy(() -> load(Role.MASTER, "server.listen-address=" + text)).hasMessageContainingAll("server.listen-address=" + text, expectedMessage);
   }
 
   @Test

@@ -63,7 +63,7 @@ final class HttpEndpoint implements AutoCloseable {
     }
   }
 
-  private final Address address;
+  private final String advertisedHost;
   private final Map<String, Route> routesByPath;
   private final @Nullable HttpSecurity security;
   private final HttpServer server;
@@ -71,9 +71,9 @@ final class HttpEndpoint implements AutoCloseable {
   /** Bounds the heap that requests use, since a master aggregates every region for each. */
   private final Semaphore handlerPermits = new Semaphore(2, /* fair= */ true);
 
-  HttpEndpoint(Address address, List<Route> routes, @Nullable AccessControl accessControl) {
+  HttpEndpoint(Address address, String advertisedHost, List<Route> routes, @Nullable AccessControl accessControl) {
     this.security = accessControl == null ? null : new HttpSecurity(accessControl);
-    this.address = address;
+    this.advertisedHost = advertisedHost;
     routesByPath = routes.stream().collect(Collectors.toMap(Route::path, route -> route));
     server = createServer(address, security);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
@@ -114,13 +114,13 @@ final class HttpEndpoint implements AutoCloseable {
             .replaceFirst(":[0-9]+$", "")
             .toLowerCase(Locale.ROOT);
     if (route.sensitivity() == Sensitivity.CONSOLE
-        && !host.equalsIgnoreCase(address.host())
+        && !host.equalsIgnoreCase(advertisedHost)
         && !LITERAL_HOST.matcher(host).matches()) {
       return Optional.of(
           Response.ofText(
               403,
               "expected the Host header to be %s, localhost or an IP address"
-                  .formatted(address.host())));
+                  .formatted(advertisedHost)));
     }
     return Optional.empty();
   }

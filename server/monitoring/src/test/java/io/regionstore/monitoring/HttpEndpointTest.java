@@ -26,7 +26,7 @@ class HttpEndpointTest {
   void startEndpoint() throws IOException {
     address = LocalPorts.reserveAddress();
     var console = new Console(new MockConsoleSource()::createState);
-    endpoint = new HttpEndpoint(address, console.createRoutes(), null);
+    endpoint = new HttpEndpoint(address, address.host(), console.createRoutes(), null);
   }
 
   @AfterEach
@@ -72,7 +72,7 @@ class HttpEndpointTest {
             "/",
             HttpEndpoint.Sensitivity.CONSOLE,
             _ -> HttpEndpoint.Response.ofText(503, "not ready"));
-    endpoint = new HttpEndpoint(address, List.of(route), null);
+    endpoint = new HttpEndpoint(address, address.host(), List.of(route), null);
 
     var connection =
         (HttpURLConnection)
@@ -86,7 +86,7 @@ class HttpEndpointTest {
 
   @Test
   void busyPortIsNamed() {
-    assertThatThrownBy(() -> new HttpEndpoint(address, List.of(), null))
+    assertThatThrownBy(() -> new HttpEndpoint(address, address.host(), List.of(), null))
         .hasMessageContaining("cannot listen for HTTP on " + address);
   }
 }
