@@ -76,7 +76,8 @@ final class EmbeddedZooKeeper {
   private static final int LISTEN_BACKLOG = 1024;
   private static final int RETAINED_SNAPSHOT_COUNT = 5;
 
-  private final Ensemble ensemble; private final Ensemble listenEnsemble;
+  private final Ensemble ensemble;
+  private final Ensemble listenEnsemble;
   private final Path directory;
   private final int failureTicks;
   private final int joinTicks;
@@ -90,7 +91,8 @@ final class EmbeddedZooKeeper {
 
   EmbeddedZooKeeper(Settings settings, Ensemble ensemble, Path dataDirectory, DiskMonitor monitor) {
     this.monitor = monitor;
-    this.ensemble = ensemble; this.listenEnsemble = ensemble.withOwnListenAddress(settings);
+    this.ensemble = ensemble;
+    this.listenEnsemble = ensemble.withOwnListenAddress(settings);
     this.directory = dataDirectory.resolve("zookeeper");
     this.failureTicks = convertToTicks(settings.get(CoordinatorSettings.FAILURE_TIMEOUT));
     this.joinTicks = convertToTicks(settings.get(CoordinatorSettings.JOIN_TIMEOUT));
@@ -193,7 +195,9 @@ final class EmbeddedZooKeeper {
     int index = ensemble.ownIndex();
     for (Address address :
         List.of(
-            listenEnsemble.members().get(index), listenEnsemble.getQuorumAddress(index), listenEnsemble.getElectionAddress(index))) {
+            listenEnsemble.members().get(index),
+            listenEnsemble.getQuorumAddress(index),
+            listenEnsemble.getElectionAddress(index))) {
       try (var socket = new ServerSocket()) {
         socket.setReuseAddress(true);
         socket.bind(resolveAddress(address));
@@ -335,8 +339,10 @@ final class EmbeddedZooKeeper {
               resolveAddress(ensemble.getQuorumAddress(index)),
               resolveAddress(ensemble.getElectionAddress(index))));
     }
-    newPeer.setListenAddresses(resolveAddress(listenEnsemble.getQuorumAddress(ensemble.ownIndex())), resolveAddress(listenEnsemble.getElectionAddress(ensemble.ownIndex())));
- newPeer.setMyid(ensemble.getServerId(ensemble.ownIndex()));
+    newPeer.setListenAddresses(
+        resolveAddress(listenEnsemble.getQuorumAddress(ensemble.ownIndex())),
+        resolveAddress(listenEnsemble.getElectionAddress(ensemble.ownIndex())));
+    newPeer.setMyid(ensemble.getServerId(ensemble.ownIndex()));
     newPeer.setQuorumVerifier(new QuorumMaj(serversById), /* writeToDisk= */ false);
     newPeer.initConfigInZKDatabase();
     newPeer.setElectionType(FAST_LEADER_ELECTION);

@@ -1,11 +1,11 @@
 package io.regionstore.coordination;
 
-import io.regionstore.runtime.Settings;
-import java.util.ArrayList;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Collectors;

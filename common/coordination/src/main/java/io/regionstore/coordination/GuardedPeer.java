@@ -1,15 +1,13 @@
 package io.regionstore.coordination;
 
-import java.net.InetSocketAddress;
 import io.regionstore.coordination.CoordinatorMessages.LogPosition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import javax.security.sasl.SaslException;
-import org.apache.zookeeper.server.quorum.MultipleAddresses;
-import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.KeeperException.NoNodeException;
 import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.common.X509Exception;
@@ -21,6 +19,8 @@ import org.apache.zookeeper.server.quorum.Follower;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
+import org.apache.zookeeper.server.quorum.MultipleAddresses;
+import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.Vote;
 import org.apache.zookeeper.server.util.ZxidUtils;
@@ -106,7 +106,9 @@ final class GuardedPeer extends QuorumPeer {
   @Override
   public MultipleAddresses getElectionAddress() {
     InetSocketAddress address = electionListenAddress;
-    return address != null && Thread.currentThread() instanceof QuorumCnxManager.Listener ? new MultipleAddresses(address) : super.getElectionAddress();
+    return address != null && Thread.currentThread() instanceof QuorumCnxManager.Listener
+        ? new MultipleAddresses(address)
+        : super.getElectionAddress();
   }
 
   int getZnodeCount() {

@@ -1,10 +1,11 @@
 package io.regionstore.coordination;
 
+import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Setting;
 import io.regionstore.runtime.Settings;
 import java.util.function.UnaryOperator;
-import io.regionstore.rpc.Address;
 import java.util.regex.Pattern;
+
 /** Where a process binds its ports, which may differ from the address that it advertises. */
 public final class ListenAddress {
   /** The value maps the advertised address to the one to bind. */

@@ -1,19 +1,20 @@
 package io.regionstore.coordination;
 
-import org.apache.zookeeper.server.ServerCnxn;
-import java.util.function.Supplier;
-import javax.net.ssl.SSLContext;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
+
 import io.regionstore.rpc.Credential;
 import java.util.List;
 import java.util.Map;
-import org.apache.zookeeper.KeeperException.Code;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
 import org.apache.zookeeper.ClientCnxnSocketNetty;
+import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
+import org.apache.zookeeper.server.ServerCnxn;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.auth.X509AuthenticationProvider;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Mutual TLS on ZooKeeper's client, quorum and election ports. They trust only the server
@@ -49,10 +50,11 @@ public final class ZooKeeperTls {
   /** Must precede the creation of every {@link Coordinator} and {@link ZooKeeperStore}. */
   public static void enableTls(Credential credential) {
     context = credential.buildJdkContext(credential::configureClient);
- for (String prefix : List.of("zookeeper.ssl.", "zookeeper.ssl.quorum.")) {
+    for (String prefix : List.of("zookeeper.ssl.", "zookeeper.ssl.quorum.")) {
       Map.of(
-              "context.supplier.class", ContextSupplier.class.getName(),
-"protocol",
+              "context.supplier.class",
+              ContextSupplier.class.getName(),
+              "protocol",
               Credential.TLS_PROTOCOL,
               "enabledProtocols",
               Credential.TLS_PROTOCOL,

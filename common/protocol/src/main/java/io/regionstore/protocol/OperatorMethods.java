@@ -17,9 +17,11 @@ public final class OperatorMethods {
           132, "CheckNodeStop", CheckNodeStopRequest.parser(), NodeStopCheck.parser());
 
   public static final RpcMethod<Empty, ConfigurationRecord> GET_CONFIGURATION =
-      AdminMethods.defineMethod(133, "GetConfiguration", Empty.parser(), ConfigurationRecord.parser());
+      AdminMethods.defineMethod(
+          133, "GetConfiguration", Empty.parser(), ConfigurationRecord.parser());
   public static final RpcMethod<ChangeSettingsRequest, ConfigurationRecord> CHANGE_SETTINGS =
-      AdminMethods.defineMethod(134, "ChangeSettings", ChangeSettingsRequest.parser(), ConfigurationRecord.parser());
+      AdminMethods.defineMethod(
+          134, "ChangeSettings", ChangeSettingsRequest.parser(), ConfigurationRecord.parser());
 
   private OperatorMethods() {}
 }

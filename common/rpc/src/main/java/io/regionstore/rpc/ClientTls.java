@@ -1,7 +1,5 @@
 package io.regionstore.rpc;
 
-import java.util.concurrent.Executor;
-import java.security.cert.X509Certificate;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslContext;
@@ -23,9 +21,12 @@ final class ClientTls {
   ClientTls(Credential credential) {
     this.credential = credential;
     this.hasServerCredential = credential.isServerCertificate(credential.getCertificate());
-    this.context = credential.buildContext(credential::configureClient); }
+    this.context = credential.buildContext(credential::configureClient);
+  }
 
- Credential getCredential() { return credential; }
+  Credential getCredential() {
+    return credential;
+  }
 
   boolean hasServerCredential() {
     return hasServerCredential;

@@ -1,24 +1,19 @@
 package io.regionstore.rpc;
 
-import java.util.concurrent.Executor;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import io.regionstore.runtime.DerivedValue;
-import java.util.function.Consumer;
 import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.regionstore.runtime.DerivedValue;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 
@@ -35,7 +30,8 @@ import javax.net.ssl.SSLException;
  * <p>The server authority belongs to one cluster, and all its servers trust each other fully. So a
  * connection verifies the issuer of the server's certificate, and not its host name.
  *
- * <p>While a client or server uses it, changes of the files apply to new connections within seconds.
+ * <p>While a client or server uses it, changes of the files apply to new connections within
+ * seconds.
  */
 public final class Credential {
   public static final String IDENTITY_FILE_NAME = "identity.pem";
@@ -83,7 +79,8 @@ public final class Credential {
   /** Returns the authorities of servers and, in a server's credential, those of clients. */
   public List<X509Certificate> listAuthorities() {
     CredentialContent content = reloader.getContent();
-    return Stream.concat(content.serverAuthorities().stream(), content.clientAuthorities().stream()).toList();
+    return Stream.concat(content.serverAuthorities().stream(), content.clientAuthorities().stream())
+        .toList();
   }
 
   /** Returns whether a server authority has signed {@code peerCertificate}. */
@@ -91,7 +88,10 @@ public final class Credential {
     return reloader.getContent().isServerCertificate(peerCertificate);
   }
 
-  /** Returns the current configuration of a port that accepts only the cluster's servers and clients. */
+  /**
+   * Returns the current configuration of a port that accepts only the cluster's servers and
+   * clients.
+   */
   public SslContextBuilder configureServer() {
     CredentialContent content = reloader.getContent();
     if (content.clientAuthorities().isEmpty()) {
@@ -115,11 +115,13 @@ public final class Credential {
 
   /** As {@link #buildContext}, for a library that uses the JDK's TLS classes. */
   public SSLContext buildJdkContext(Supplier<SslContextBuilder> configurer) {
-    return createReloadingContext(() -> configurer.get().sslProvider(SslProvider.JDK)).createJdkContext();
+    return createReloadingContext(() -> configurer.get().sslProvider(SslProvider.JDK))
+        .createJdkContext();
   }
 
   /**
-   * Returns a context that calls {@code configurer} now and after each reload, or throws {@code INVALID_ARGUMENT}.
+   * Returns a context that calls {@code configurer} now and after each reload, or throws {@code
+   * INVALID_ARGUMENT}.
    */
   public SslContext buildContext(Supplier<SslContextBuilder> configurer) {
     return createReloadingContext(configurer);
@@ -145,7 +147,8 @@ public final class Credential {
   }
 
   private ReloadingSslContext createReloadingContext(Supplier<SslContextBuilder> configurer) {
-    return new ReloadingSslContext(new DerivedValue<>(reloader::getContent, content -> buildFixedContext(configurer.get())));
+    return new ReloadingSslContext(
+        new DerivedValue<>(reloader::getContent, content -> buildFixedContext(configurer.get())));
   }
 
   private SslContext buildFixedContext(SslContextBuilder configuration) {

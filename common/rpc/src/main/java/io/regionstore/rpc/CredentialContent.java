@@ -1,16 +1,18 @@
 package io.regionstore.rpc;
 
-import java.time.Instant;
-import java.security.cert.X509Certificate;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.security.GeneralSecurityException;
-import java.security.Signature;
 
-/** The files of a {@link Credential} at one moment. {@code clientAuthorities} is empty for a client. */
+/**
+ * The files of a {@link Credential} at one moment. {@code clientAuthorities} is empty for a client.
+ */
 record CredentialContent(
     X509Certificate certificate,
     PrivateKey privateKey,
@@ -26,7 +28,9 @@ record CredentialContent(
         certificate,
         PemFile.readPrivateKey(identityFile, certificate.getPublicKey().getAlgorithm()),
         PemFile.readCertificates(directory.resolve(Credential.SERVER_CA_FILE_NAME)),
-        Files.exists(clientAuthorityFile) ? PemFile.readCertificates(clientAuthorityFile) : List.of());
+        Files.exists(clientAuthorityFile)
+            ? PemFile.readCertificates(clientAuthorityFile)
+            : List.of());
   }
 
   boolean isServerCertificate(X509Certificate peerCertificate) {
@@ -41,22 +45,32 @@ record CredentialContent(
       return Optional.of("the certificate expired at " + notAfter);
     }
     return now.isBefore(notBefore)
-        ? Optional.of("the certificate is valid from %s, and the clock shows %s".formatted(notBefore, now))
+        ? Optional.of(
+            "the certificate is valid from %s, and the clock shows %s".formatted(notBefore, now))
         : Optional.empty();
   }
 
   /** Describes why a process that uses {@code previous} must not switch to this content. */
   Optional<String> findRenewalError(CredentialContent previous) {
-    if (!certificate.getSubjectX500Principal().equals(previous.certificate.getSubjectX500Principal())) {
-      return Optional.of("the certificate is for %s, expected %s".formatted(certificate.getSubjectX500Principal(), previous.certificate.getSubjectX500Principal()));
+    if (!certificate
+        .getSubjectX500Principal()
+        .equals(previous.certificate.getSubjectX500Principal())) {
+      return Optional.of(
+          "the certificate is for %s, expected %s"
+              .formatted(
+                  certificate.getSubjectX500Principal(),
+                  previous.certificate.getSubjectX500Principal()));
     }
     if (previous.isServerCertificate(previous.certificate) && !isServerCertificate(certificate)) {
-      return Optional.of("no authority in " + Credential.SERVER_CA_FILE_NAME + " has signed the certificate");
+      return Optional.of(
+          "no authority in " + Credential.SERVER_CA_FILE_NAME + " has signed the certificate");
     }
     if (clientAuthorities.isEmpty() && !previous.clientAuthorities.isEmpty()) {
       return Optional.of(Credential.CLIENT_CA_FILE_NAME + " is missing");
     }
-    return hasMatchingKey() ? findValidityError() : Optional.of("the private key does not match the certificate");
+    return hasMatchingKey()
+        ? findValidityError()
+        : Optional.of("the private key does not match the certificate");
   }
 
   private boolean hasMatchingKey() {

@@ -1,19 +1,21 @@
 package io.regionstore.rpc;
 
-import java.time.Duration;
-import java.util.concurrent.Executor;
 import io.regionstore.runtime.StoreException;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.RejectedExecutionException;
-import java.security.cert.X509Certificate;
-import java.util.Optional;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /**
- * Keeps the content of a credential directory current. It takes new files only after two equal reads,
- * because a copy may be in progress, and keeps the last content while they are unusable. Thread-safe.
+ * Keeps the content of a credential directory current. It takes new files only after two equal
+ * reads, because a copy may be in progress, and keeps the last content while they are unusable.
+ * Thread-safe.
  */
 final class CredentialReloader {
   private static final Logger LOGGER = LoggerFactory.getLogger(CredentialReloader.class);
@@ -51,7 +53,8 @@ final class CredentialReloader {
 
   /** Reads the files on {@code executor}, unless a read is running or recent. */
   void requestRead(Executor executor) {
-    if (System.nanoTime() - lastReadNanos >= MIN_READ_INTERVAL.toNanos() && !isReading.getAndSet(true)) {
+    if (System.nanoTime() - lastReadNanos >= MIN_READ_INTERVAL.toNanos()
+        && !isReading.getAndSet(true)) {
       lastReadNanos = System.nanoTime();
       try {
         executor.execute(this::readFiles);
@@ -87,6 +90,10 @@ final class CredentialReloader {
     }
     certificateCheck.accept(newContent.certificate());
     content = newContent;
-    LOGGER.info("Reloaded the credential {}, with expiry={} serverAuthorityCount={}", directory, newContent.certificate().getNotAfter().toInstant(), newContent.serverAuthorities().size());
+    LOGGER.info(
+        "Reloaded the credential {}, with expiry={} serverAuthorityCount={}",
+        directory,
+        newContent.certificate().getNotAfter().toInstant(),
+        newContent.serverAuthorities().size());
   }
 }

@@ -69,7 +69,7 @@ public final class NettyShard {
   }
 
   private void maintainConnections() {
- clients.forEach(RpcClient::refreshCredential);
+    clients.forEach(RpcClient::refreshCredential);
     clients.forEach(RpcClient::closeIdleConnections);
     server.closeIdleConnections();
   }

@@ -1,13 +1,13 @@
 package io.regionstore.rpc;
 
-import java.security.SecureRandom;
-import java.util.function.Supplier;
-import javax.net.ssl.SSLContext;
 import io.netty.buffer.ByteBufAllocator;
-import java.util.List;
-import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.function.Supplier;
 import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLContextSpi;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLServerSocketFactory;
@@ -69,7 +69,8 @@ final class ReloadingSslContext extends SslContext {
 
   private final class JdkAdapter extends SSLContextSpi {
     @Override
-    protected void engineInit(KeyManager[] keyManagers, TrustManager[] trustManagers, SecureRandom random) {
+    protected void engineInit(
+        KeyManager[] keyManagers, TrustManager[] trustManagers, SecureRandom random) {
       throw new UnsupportedOperationException("the context is initialized by its credential");
     }
 

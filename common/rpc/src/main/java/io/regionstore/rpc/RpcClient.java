@@ -1,6 +1,5 @@
 package io.regionstore.rpc;
 
-import java.security.cert.X509Certificate;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.netty.channel.Channel;
@@ -10,6 +9,7 @@ import io.netty.util.concurrent.EventExecutor;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import java.net.InetSocketAddress;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -56,7 +56,8 @@ final class RpcClient {
   /** Opened with an earlier certificate, whose expiry would make the server reject their calls. */
   private final Set<ClientConnection> outdatedConnections = new LinkedHashSet<>();
 
-  private @Nullable ClientTls tls; private @Nullable X509Certificate lastCertificate;
+  private @Nullable ClientTls tls;
+  private @Nullable X509Certificate lastCertificate;
   private boolean isClosed;
 
   RpcClient(Sockets sockets, EventLoop loop, Executor resolverExecutor, int maxConnectionCount) {
@@ -80,7 +81,8 @@ final class RpcClient {
   }
 
   void enableTls(ClientTls tls) {
-    this.tls = tls; lastCertificate = tls.getCredential().getCertificate();
+    this.tls = tls;
+    lastCertificate = tls.getCredential().getCertificate();
   }
 
   <Q, R> CompletableFuture<R> sendCall(

@@ -1,7 +1,8 @@
 package io.regionstore.runtime;
 
-import java.util.function.Supplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
+
 /** A function of a value that is replaced rarely. It is computed once for each. Thread-safe. */
 public final class DerivedValue<S, T> implements Supplier<T> {
   private record Entry<S, T>(S source, T result) {}

@@ -1,14 +1,15 @@
 package io.regionstore.runtime;
 
-import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The configuration of one process, as text by key. In a server, the values of the live settings change
- * while it runs, also in the objects that are derived from its own. Thread-safe.
+ * The configuration of one process, as text by key. In a server, the values of the live settings
+ * change while it runs, also in the objects that are derived from its own. Thread-safe.
  */
 public final class Settings {
   private final Supplier<Map<String, String>> valueSupplier;
@@ -32,20 +33,23 @@ public final class Settings {
     return valueSupplier.get();
   }
 
-  /** Returns the source of a live setting's current value. It parses the text only after a change. */
+  /**
+   * Returns the source of a live setting's current value. It parses the text only after a change.
+   */
   public <T> Supplier<T> watchValue(Setting<T> setting) {
     return new DerivedValue<>(valueSupplier, values -> new Settings(values).get(setting));
   }
 
   /** Returns a view of the result of {@code function}, which runs again after each change. */
   public Settings deriveSettings(UnaryOperator<Settings> function) {
-    return createView(new DerivedValue<>(valueSupplier, values -> function.apply(new Settings(values))));
+    return createView(
+        new DerivedValue<>(valueSupplier, values -> function.apply(new Settings(values))));
   }
 
   /** Parses the value of {@code setting}. Callers on a hot path keep the result. */
   public <T> T get(Setting<T> setting) {
     Map<String, String> values = values();
- String text = values.getOrDefault(setting.key(), setting.defaultText());
+    String text = values.getOrDefault(setting.key(), setting.defaultText());
     try {
       return setting.parser().apply(text);
     } catch (IllegalArgumentException exception) {
@@ -59,8 +63,26 @@ public final class Settings {
 
   /** Returns a view in which {@code setting} has the value {@code text}. */
   public Settings withValue(Setting<?> setting, String text) {
-    return deriveSettings(settings -> { var newValues = new TreeMap<>(settings.values());
-    newValues.put(setting.key(), text);
-    return new Settings(newValues); });
+    return deriveSettings(
+        settings -> {
+          var newValues = new TreeMap<>(settings.values());
+          newValues.put(setting.key(), text);
+          return new Settings(newValues);
+        });
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Settings settings && values().equals(settings.values());
+  }
+
+  @Override
+  public int hashCode() {
+    return values().hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return values().toString();
   }
 }

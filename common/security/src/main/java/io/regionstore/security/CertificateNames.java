@@ -47,7 +47,9 @@ public final class CertificateNames {
   static List<String> listHosts(X509Certificate certificate) {
     try {
       Collection<List<?>> names = certificate.getSubjectAlternativeNames();
-      return names == null ? List.of() : names.stream().map(name -> String.valueOf(name.get(1))).toList();
+      return names == null
+          ? List.of()
+          : names.stream().map(name -> String.valueOf(name.get(1))).toList();
     } catch (CertificateParsingException malformed) {
       return List.of();
     }

@@ -119,7 +119,9 @@ final class ClientGuard implements CallGuard {
           requireAdmin(AdminMethods.DECLARE_NODE_LOST, _ -> ALL_TABLES),
           requireAdmin(OperatorMethods.GET_UPGRADE_STATUS, _ -> ALL_TABLES),
           requireAdmin(OperatorMethods.FINALIZE_UPGRADE, _ -> ALL_TABLES),
-          requireAdmin(OperatorMethods.CHECK_NODE_STOP, _ -> ALL_TABLES), requireAdmin(OperatorMethods.GET_CONFIGURATION, _ -> ALL_TABLES), requireAdmin(OperatorMethods.CHANGE_SETTINGS, _ -> ALL_TABLES),
+          requireAdmin(OperatorMethods.CHECK_NODE_STOP, _ -> ALL_TABLES),
+          requireAdmin(OperatorMethods.GET_CONFIGURATION, _ -> ALL_TABLES),
+          requireAdmin(OperatorMethods.CHANGE_SETTINGS, _ -> ALL_TABLES),
           requireAdmin(PolicyMethods.GET_POLICY, _ -> ALL_TABLES),
           requireAdmin(PolicyMethods.CHANGE_POLICY, _ -> ALL_TABLES));
 
@@ -156,7 +158,8 @@ final class ClientGuard implements CallGuard {
               AdminMethods.CLONE_SNAPSHOT,
               AdminMethods.DROP_SNAPSHOT,
               AdminMethods.DECLARE_NODE_LOST,
-              OperatorMethods.FINALIZE_UPGRADE, OperatorMethods.CHANGE_SETTINGS,
+              OperatorMethods.FINALIZE_UPGRADE,
+              OperatorMethods.CHANGE_SETTINGS,
               BackupMethods.BEGIN_BACKUP,
               BackupMethods.BEGIN_RESTORE,
               BackupMethods.START_JOB,

@@ -1,8 +1,5 @@
 package io.regionstore.security;
 
-import java.util.ArrayList;
-import java.util.stream.Stream;
-import java.nio.file.StandardCopyOption;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.NetUtil;
@@ -23,9 +20,11 @@ import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
 
@@ -36,7 +35,7 @@ import org.bouncycastle.util.io.pem.PemWriter;
  * <pre>
  * server-authority.pem  the private key and certificate that sign server certificates
  * client-authority.pem  the same for client certificates
- * next-*, previous-*    the other authorities during a replacement
+ * next-*, previous-*    the other authorities during an {@link AuthorityReplacement}
  * servers/HOST/         a server's {@link Credential}
  * clients/NAME/         a client's {@link Credential}
  * </pre>
@@ -47,13 +46,14 @@ import org.bouncycastle.util.io.pem.PemWriter;
 public final class SecurityDirectory {
   public static final String DEFAULT_VALIDITY = "730d";
 
-  private static final String SERVER_AUTHORITY_FILE_NAME = "server-authority.pem";
-  private static final String CLIENT_AUTHORITY_FILE_NAME = "client-authority.pem";
-  private static final List<String> AUTHORITY_FILE_NAMES = List.of(CLIENT_AUTHORITY_FILE_NAME, SERVER_AUTHORITY_FILE_NAME);
-  private static final String SERVER_AUTHORITY_NAME = "regionstore servers ";
-  private static final String CLIENT_AUTHORITY_NAME = "regionstore clients ";
-  private static final String NEXT_PREFIX = "next-";
-  private static final String PREVIOUS_PREFIX = "previous-";
+  static final String SERVER_AUTHORITY_FILE_NAME = "server-authority.pem";
+  static final String CLIENT_AUTHORITY_FILE_NAME = "client-authority.pem";
+  static final List<String> AUTHORITY_FILE_NAMES =
+      List.of(CLIENT_AUTHORITY_FILE_NAME, SERVER_AUTHORITY_FILE_NAME);
+  static final String SERVER_AUTHORITY_NAME = "regionstore servers ";
+  static final String CLIENT_AUTHORITY_NAME = "regionstore clients ";
+  static final String NEXT_PREFIX = "next-";
+  static final String PREVIOUS_PREFIX = "previous-";
   private static final Pattern HOST = Pattern.compile("[A-Za-z0-9:][A-Za-z0-9.:-]{0,252}");
   private static final FileAttribute<?> OWNER_ONLY_DIRECTORY =
       PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
@@ -64,6 +64,10 @@ public final class SecurityDirectory {
 
   public SecurityDirectory(Path directory) {
     this.directory = directory.toAbsolutePath().normalize();
+  }
+
+  Path getPath() {
+    return directory;
   }
 
   public boolean hasAuthorities() {
@@ -122,8 +126,13 @@ public final class SecurityDirectory {
   public Path issueServer(List<String> hosts, Duration validity) throws IOException {
     hosts.forEach(SecurityDirectory::checkHost);
     Path target = getServerDirectory(hosts.getFirst());
-    issueCredential(SERVER_AUTHORITY_FILE_NAME, target, "regionstore server", hosts, Instant.now().plus(validity));
-    
+    issueCredential(
+        SERVER_AUTHORITY_FILE_NAME,
+        target,
+        "regionstore server",
+        hosts,
+        Instant.now().plus(validity));
+
     return target;
   }
 
@@ -131,110 +140,40 @@ public final class SecurityDirectory {
   public Path issueClient(String clientName, Duration validity) throws IOException {
     Policies.checkClientName(clientName);
     Path target = getClientDirectory(clientName);
-    issueCredential(CLIENT_AUTHORITY_FILE_NAME, target, clientName, List.of(), Instant.now().plus(validity));
+    issueCredential(
+        CLIENT_AUTHORITY_FILE_NAME, target, clientName, List.of(), Instant.now().plus(validity));
     return target;
   }
 
-  /**
-   * Creates the next authorities, and makes every credential trust them too. Like the two later steps,
-   * it may be repeated, and returns the directories of the credentials.
-   */
-  public List<Path> prepareReplacement() throws IOException {
-    checkHasAuthorities();
-    StoreException.checkArgument(!hasAuthorityWithPrefix(PREVIOUS_PREFIX), "a replacement is in progress: its next step is 'finish'");
-    String id = UUID.randomUUID().toString();
-    for (String fileName : AUTHORITY_FILE_NAMES) {
-      String commonName = (fileName.equals(SERVER_AUTHORITY_FILE_NAME) ? SERVER_AUTHORITY_NAME : CLIENT_AUTHORITY_NAME) + id;
-      if (!Files.exists(directory.resolve(NEXT_PREFIX + fileName))) {
-        writeIdentity(directory.resolve(NEXT_PREFIX + fileName), () -> CertificateAuthority.createRoot(commonName));
-      }
-    }
-    return rewriteTrustFiles();
-  }
-
-  /** Lets the next authorities issue every credential again, with a new key and the same names and expiry. */
-  public List<Path> switchAuthorities() throws IOException {
-    checkHasAuthorities();
-    StoreException.checkArgument(hasAuthorityWithPrefix(NEXT_PREFIX) || hasAuthorityWithPrefix(PREVIOUS_PREFIX), "no replacement is in progress: its first step is 'prepare'");
-    for (String fileName : AUTHORITY_FILE_NAMES) {
-      if (Files.exists(directory.resolve(NEXT_PREFIX + fileName))) {
-        copyCertificates(List.of(fileName), directory.resolve(PREVIOUS_PREFIX + fileName));
-        Files.move(directory.resolve(NEXT_PREFIX + fileName), directory.resolve(fileName), StandardCopyOption.ATOMIC_MOVE);
-        DurableFiles.syncDirectory(directory);
-      }
-    }
-    List<Path> credentials = listCredentials();
-    for (Path credential : credentials) {
-      X509Certificate certificate = readCertificate(credential.resolve(Credential.IDENTITY_FILE_NAME));
-      if (!hasCurrentIssuer(credential)) {
-        issueCredential(getAuthorityFileName(credential), credential, CertificateNames.getCommonName(certificate), CertificateNames.listHosts(certificate), certificate.getNotAfter().toInstant());
-      }
-    }
-    return credentials;
-  }
-
-  /** Removes the previous authorities from every credential. */
-  public List<Path> finishReplacement() throws IOException {
-    checkHasAuthorities();
-    StoreException.checkArgument(!hasAuthorityWithPrefix(NEXT_PREFIX) && listCredentials().stream().allMatch(this::hasCurrentIssuer), "not every credential is from the new authorities: the next step is 'switch'");
-    for (String fileName : AUTHORITY_FILE_NAMES) {
-      Files.deleteIfExists(directory.resolve(PREVIOUS_PREFIX + fileName));
-    }
-    DurableFiles.syncDirectory(directory);
-    return rewriteTrustFiles();
-  }
-
-  private boolean hasAuthorityWithPrefix(String prefix) {
-    return AUTHORITY_FILE_NAMES.stream().anyMatch(fileName -> Files.exists(directory.resolve(prefix + fileName)));
-  }
-
-  private boolean hasCurrentIssuer(Path credential) {
-    return readCertificate(credential.resolve(Credential.IDENTITY_FILE_NAME)).getIssuerX500Principal()
-        .equals(readCertificate(directory.resolve(getAuthorityFileName(credential))).getSubjectX500Principal());
-  }
-
-  private String getAuthorityFileName(Path credential) {
-    return isServerDirectory(credential) ? SERVER_AUTHORITY_FILE_NAME : CLIENT_AUTHORITY_FILE_NAME;
-  }
-
-  private boolean isServerDirectory(Path credential) {
+  boolean isServerDirectory(Path credential) {
     return credential.startsWith(directory.resolve("servers"));
   }
 
-  private List<Path> listCredentials() throws IOException {
-    var credentials = new ArrayList<Path>();
-    for (Path parent : List.of(directory.resolve("servers"), directory.resolve("clients"))) {
-      try (Stream<Path> children = Files.exists(parent) ? Files.list(parent) : Stream.empty()) {
-        children.filter(child -> Files.exists(child.resolve(Credential.IDENTITY_FILE_NAME))).sorted().forEach(credentials::add);
-      }
-    }
-    return credentials;
-  }
-
-  private List<Path> rewriteTrustFiles() throws IOException {
-    List<Path> credentials = listCredentials();
-    for (Path credential : credentials) {
-      writeTrustFiles(credential);
-    }
-    return credentials;
-  }
-
-  private void writeTrustFiles(Path credential) throws IOException {
-    copyCertificates(listTrustedFileNames(SERVER_AUTHORITY_FILE_NAME), credential.resolve(Credential.SERVER_CA_FILE_NAME));
+  void writeTrustFiles(Path credential) throws IOException {
+    copyCertificates(
+        listTrustedFileNames(SERVER_AUTHORITY_FILE_NAME),
+        credential.resolve(Credential.SERVER_CA_FILE_NAME));
     if (isServerDirectory(credential)) {
-      copyCertificates(listTrustedFileNames(CLIENT_AUTHORITY_FILE_NAME), credential.resolve(Credential.CLIENT_CA_FILE_NAME));
+      copyCertificates(
+          listTrustedFileNames(CLIENT_AUTHORITY_FILE_NAME),
+          credential.resolve(Credential.CLIENT_CA_FILE_NAME));
     }
   }
 
   private List<String> listTrustedFileNames(String authorityFileName) {
-    return Stream.of("", NEXT_PREFIX, PREVIOUS_PREFIX).filter(prefix -> prefix.isEmpty() || Files.exists(directory.resolve(prefix + authorityFileName))).map(prefix -> prefix + authorityFileName).toList();
+    return Stream.of("", NEXT_PREFIX, PREVIOUS_PREFIX)
+        .filter(
+            prefix ->
+                prefix.isEmpty() || Files.exists(directory.resolve(prefix + authorityFileName)))
+        .map(prefix -> prefix + authorityFileName)
+        .toList();
   }
 
-  private static X509Certificate readCertificate(Path file) {
+  static X509Certificate readCertificate(Path file) {
     return PemFile.readCertificates(file).getFirst();
   }
 
-  private void checkHasAuthorities() {
+  void checkHasAuthorities() {
     if (!hasAuthorities()) {
       throw new StoreException(
           ErrorCode.NOT_FOUND,
@@ -243,7 +182,9 @@ public final class SecurityDirectory {
     }
   }
 
-  private void issueCredential(String authorityFileName, Path target, String commonName, List<String> hosts, Instant expiry) throws IOException {
+  void issueCredential(
+      String authorityFileName, Path target, String commonName, List<String> hosts, Instant expiry)
+      throws IOException {
     checkHasAuthorities();
     Path authorityFile = directory.resolve(authorityFileName);
     var authority =
@@ -257,11 +198,11 @@ public final class SecurityDirectory {
     writeTrustFiles(target);
   }
 
-  private interface IdentityFactory {
+  interface IdentityFactory {
     Identity createIdentity() throws IOException, GeneralSecurityException;
   }
 
-  private static void writeIdentity(Path file, IdentityFactory factory) throws IOException {
+  static void writeIdentity(Path file, IdentityFactory factory) throws IOException {
     try {
       Identity identity = factory.createIdentity();
       writePemFile(
@@ -273,11 +214,14 @@ public final class SecurityDirectory {
     }
   }
 
-  private void copyCertificates(List<String> authorityFileNames, Path target) throws IOException {
+  void copyCertificates(List<String> authorityFileNames, Path target) throws IOException {
     try {
       var blocks = new ArrayList<PemObject>();
       for (String fileName : authorityFileNames) {
-        blocks.add(new PemObject(PemFile.CERTIFICATE_LABEL, readCertificate(directory.resolve(fileName)).getEncoded()));
+        blocks.add(
+            new PemObject(
+                PemFile.CERTIFICATE_LABEL,
+                readCertificate(directory.resolve(fileName)).getEncoded()));
       }
       writePemFile(target, blocks.toArray(PemObject[]::new));
     } catch (GeneralSecurityException exception) {

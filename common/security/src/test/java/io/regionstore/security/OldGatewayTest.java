@@ -82,7 +82,7 @@ class OldGatewayTest {
   private String sendGet(Credential credential, boolean statesCaller) throws IOException {
     try (Socket socket =
         credential
-            .buildJdkContext(credential.configureClient())
+            .buildJdkContext(credential::configureClient)
             .getSocketFactory()
             .createSocket(address.host(), address.port())) {
       var input = new DataInputStream(socket.getInputStream());

@@ -1,10 +1,5 @@
 package io.regionstore.security;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.concurrent.atomic.AtomicReference;
-import java.security.cert.X509Certificate;
-import java.util.concurrent.Callable;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -32,18 +27,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Credential files, and handshakes on real sockets. */
 class TlsTransportTest {
@@ -211,48 +211,83 @@ class TlsTransportTest {
     NettyRuntime server = createRuntime();
     Address address = LocalPorts.reserveAddress();
     server.getTransport().serve(ECHO, CompletableFuture::completedFuture);
-    server.listenWithTls(address, serverCredential, certificate -> { peerCertificate.set(certificate); return CallGuard.UNRESTRICTED; });
+    server.listenWithTls(
+        address,
+        serverCredential,
+        certificate -> {
+          peerCertificate.set(certificate);
+          return CallGuard.UNRESTRICTED;
+        });
     NettyRuntime client = createRuntime();
     client.callWithTls(clientCredential);
     sendEcho(client, address, "before");
 
-    X509Certificate expected = Credential.load(directory.issueClient("admin", VALIDITY)).getCertificate();
+    X509Certificate expected =
+        Credential.load(directory.issueClient("admin", VALIDITY)).getCertificate();
 
-    await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> {
-      sendEcho(client, address, "after");
-      assertThat(peerCertificate).hasValue(expected);
-    });
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () -> {
+              sendEcho(client, address, "after");
+              assertThat(peerCertificate).hasValue(expected);
+            });
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"has no CERTIFICATE block", "does not match the certificate", "is for CN=admin", "has signed the certificate", "the certificate expired"})
+  @ValueSource(
+      strings = {
+        "has no CERTIFICATE block",
+        "does not match the certificate",
+        "is for CN=admin",
+        "has signed the certificate",
+        "the certificate expired"
+      })
   void keepsCredentialWhileNewFilesAreUnusable(String expectedError) throws IOException {
     Path file = serverCredential.getIdentityFile();
     String oldText = Files.readString(file);
     X509Certificate oldCertificate = serverCredential.getCertificate();
-    String foreignText = Files.readString(initializeDirectory("other").getServerDirectory(HOST).resolve(Credential.IDENTITY_FILE_NAME));
+    String foreignText =
+        Files.readString(
+            initializeDirectory("other")
+                .getServerDirectory(HOST)
+                .resolve(Credential.IDENTITY_FILE_NAME));
     String marker = "-----BEGIN CERTIFICATE";
     switch (expectedError) {
       case "has no CERTIFICATE block" -> Files.writeString(file, oldText.substring(0, 300));
-      case "does not match the certificate" -> Files.writeString(file, foreignText.substring(0, foreignText.indexOf(marker)) + oldText.substring(oldText.indexOf(marker)));
-      case "is for CN=admin" -> Files.write(file, Files.readAllBytes(clientCredential.getIdentityFile()));
+      case "does not match the certificate" ->
+          Files.writeString(
+              file,
+              foreignText.substring(0, foreignText.indexOf(marker))
+                  + oldText.substring(oldText.indexOf(marker)));
+      case "is for CN=admin" ->
+          Files.write(file, Files.readAllBytes(clientCredential.getIdentityFile()));
       case "has signed the certificate" -> Files.writeString(file, foreignText);
       default -> directory.issueServer(List.of(HOST), VALIDITY.negated());
     }
     createRuntime().callWithTls(serverCredential);
 
-    await().atMost(Duration.ofMinutes(1)).until(() -> serverCredential.findReloadError().isPresent());
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> serverCredential.findReloadError().isPresent());
 
     assertThat(serverCredential.findReloadError().orElseThrow()).contains(expectedError);
     assertThat(callEcho(clientCredential, startServer(serverCredential), "text")).isEqualTo("text");
     directory.issueServer(List.of(HOST), VALIDITY);
-    await().atMost(Duration.ofMinutes(1)).until(() -> !serverCredential.getCertificate().equals(oldCertificate));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> !serverCredential.getCertificate().equals(oldCertificate));
     assertThat(serverCredential.findReloadError()).isEmpty();
   }
 
   @Test
   void connectsCredentialsOfConsecutiveReplacementSteps() throws Exception {
-    for (Callable<?> step : List.<Callable<?>>of(directory::prepareReplacement, directory::switchAuthorities, directory::finishReplacement)) {
+    var replacement = new AuthorityReplacement(directory);
+    for (Callable<?> step :
+        List.<Callable<?>>of(
+            replacement::prepareReplacement,
+            replacement::switchAuthorities,
+            replacement::finishReplacement)) {
       Credential oldServer = Credential.load(directory.getServerDirectory(HOST));
       Credential oldClient = Credential.load(directory.getClientDirectory("admin"));
       step.call();
@@ -263,18 +298,22 @@ class TlsTransportTest {
       assertThat(callEcho(oldClient, startServer(newServer), "text")).isEqualTo("text");
       assertThat(callEcho(newClient, startServer(oldServer), "text")).isEqualTo("text");
       assertThat(CertificateNames.hasHost(newServer.getCertificate(), HOST)).isTrue();
-      assertThat(newClient.getCertificate().getNotAfter()).isEqualTo(oldClient.getCertificate().getNotAfter());
+      assertThat(newClient.getCertificate().getNotAfter())
+          .isEqualTo(oldClient.getCertificate().getNotAfter());
     }
-    assertThat(Credential.load(directory.getServerDirectory(HOST)).listAuthorities()).hasSize(2).doesNotContainAnyElementsOf(serverCredential.listAuthorities());
+    assertThat(Credential.load(directory.getServerDirectory(HOST)).listAuthorities())
+        .hasSize(2)
+        .doesNotContainAnyElementsOf(serverCredential.listAuthorities());
   }
 
   @Test
   void rejectsReplacementStepsOutOfOrder() throws IOException {
-    assertThatThrownBy(directory::switchAuthorities).hasMessageContaining("step is 'prepare'");
-    directory.prepareReplacement();
-    assertThatThrownBy(directory::finishReplacement).hasMessageContaining("step is 'switch'");
-    directory.switchAuthorities();
-    assertThatThrownBy(directory::prepareReplacement).hasMessageContaining("step is 'finish'");
+    var replacement = new AuthorityReplacement(directory);
+    assertThatThrownBy(replacement::switchAuthorities).hasMessageContaining("step is 'prepare'");
+    replacement.prepareReplacement();
+    assertThatThrownBy(replacement::finishReplacement).hasMessageContaining("step is 'switch'");
+    replacement.switchAuthorities();
+    assertThatThrownBy(replacement::prepareReplacement).hasMessageContaining("step is 'finish'");
   }
 
   @Test
@@ -352,9 +391,13 @@ class TlsTransportTest {
   private String callEcho(Credential credential, Address server, String text) {
     NettyRuntime runtime = createRuntime();
     if (credential != null) {
-      runtime.callWithTls(credential); } return sendEcho(runtime, server, text); }
+      runtime.callWithTls(credential);
+    }
+    return sendEcho(runtime, server, text);
+  }
 
-  private static String sendEcho(NettyRuntime runtime, Address server, String text) { TableRequest request = TableRequest.newBuilder().setTableName(text).build();
+  private static String sendEcho(NettyRuntime runtime, Address server, String text) {
+    TableRequest request = TableRequest.newBuilder().setTableName(text).build();
     return Futures.invokeOn(
             runtime.getEnvironment().getEventLoop(),
             () -> runtime.getTransport().call(server, ECHO, request, Duration.ofMinutes(1)))

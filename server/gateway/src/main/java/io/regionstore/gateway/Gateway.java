@@ -114,8 +114,9 @@ public final class Gateway implements Service {
     if (credential != null) {
       builder.sslContext(
           credential.buildContext(
-              () -> GrpcSslContexts.configure(credential.configureServer())
-                  .protocols(Credential.TLS_PROTOCOL)));
+              () ->
+                  GrpcSslContexts.configure(credential.configureServer())
+                      .protocols(Credential.TLS_PROTOCOL)));
     }
     var callerInterceptor = new CallerInterceptor(credential);
     builder.addTransportFilter(callerInterceptor);

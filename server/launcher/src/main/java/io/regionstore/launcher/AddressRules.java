@@ -1,10 +1,10 @@
 package io.regionstore.launcher;
 
-import io.regionstore.runtime.Setting;
-import io.regionstore.coordination.ListenAddress;
 import io.regionstore.coordination.CoordinatorSettings;
+import io.regionstore.coordination.ListenAddress;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Setting;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
@@ -20,12 +20,14 @@ import java.util.Arrays;
 final class AddressRules {
   private static final int MAX_PORT = 65_535;
 
- private AddressRules() {}
+  private AddressRules() {}
 
   /** Throws {@code INVALID_ARGUMENT} if a process of {@code role} cannot use {@code address}. */
   static void checkAddress(Role role, Address address, Settings settings) {
-    InetAddress[] hostAddresses = resolveAllowedAddress(ServerSettings.ADDRESS, role, address, settings);
-    resolveAllowedAddress(ListenAddress.SETTING, role, ListenAddress.selectAddress(settings, address), settings);
+    InetAddress[] hostAddresses =
+        resolveAllowedAddress(ServerSettings.ADDRESS, role, address, settings);
+    resolveAllowedAddress(
+        ListenAddress.SETTING, role, ListenAddress.selectAddress(settings, address), settings);
     if (Arrays.stream(hostAddresses).anyMatch(InetAddress::isAnyLocalAddress)) {
       throw createError(
           address, "other processes connect to this address, so it cannot be a wildcard");
@@ -36,19 +38,23 @@ final class AddressRules {
     }
   }
 
-  private static InetAddress[] resolveAllowedAddress(Setting<?> setting, Role role, Address address, Settings settings) {
+  private static InetAddress[] resolveAllowedAddress(
+      Setting<?> setting, Role role, Address address, Settings settings) {
     if (role.getHttpAddress(address).port() > MAX_PORT) {
-      throw createError(setting, address, "a %s needs %d consecutive ports".formatted(role, role.getPortCount()));
+      throw createError(
+          setting, address, "a %s needs %d consecutive ports".formatted(role, role.getPortCount()));
     }
     InetAddress[] hostAddresses;
     try {
       hostAddresses = InetAddress.getAllByName(address.host());
     } catch (UnknownHostException exception) {
-      throw createError(setting, address, "the host name does not resolve: " + exception.getMessage());
+      throw createError(
+          setting, address, "the host name does not resolve: " + exception.getMessage());
     }
     if (settings.get(ServerSettings.SECURITY_MODE).equals(ServerSettings.LOOPBACK_SECURITY_MODE)
         && !Arrays.stream(hostAddresses).allMatch(InetAddress::isLoopbackAddress)) {
-      throw createError(setting, 
+      throw createError(
+          setting,
           address,
           "it is not a loopback address. Connections are neither authenticated nor encrypted;"
               + " set security.mode=tls, or security.mode=none to accept that on a trusted network");
@@ -119,7 +125,9 @@ final class AddressRules {
     }
   }
 
-  private static StoreException createError(Address address, String reason) { return createError(ServerSettings.ADDRESS, address, reason); }
+  private static StoreException createError(Address address, String reason) {
+    return createError(ServerSettings.ADDRESS, address, reason);
+  }
 
   private static StoreException createError(Setting<?> setting, Address address, String reason) {
     return new StoreException(

@@ -1,9 +1,9 @@
 package io.regionstore.launcher;
 
-import io.regionstore.coordination.ListenAddress;
 import static java.util.Objects.requireNonNull;
 
 import io.regionstore.coordination.CoordinatorSettings;
+import io.regionstore.coordination.ListenAddress;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.gateway.GatewaySettings;
 import io.regionstore.rpc.Address;
@@ -71,7 +71,8 @@ record ClusterDefinition(
   private static final List<Setting<?>> ASSIGNED_SETTINGS =
       List.of(
           ServerSettings.NAME,
-          ServerSettings.ADDRESS, ListenAddress.SETTING,
+          ServerSettings.ADDRESS,
+          ListenAddress.SETTING,
           ServerSettings.DATA_DIRECTORY,
           ServerSettings.EVENT_LOOP_CPU,
           SecuritySettings.CREDENTIAL,

@@ -1,6 +1,5 @@
 package io.regionstore.launcher;
 
-import io.regionstore.runtime.Settings;
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.Coordinator;
 import io.regionstore.monitoring.configuration.ConfigurationReplica;
@@ -10,6 +9,7 @@ import io.regionstore.protocol.ConfigurationRecord;
 import io.regionstore.protocol.NodeRelease;
 import io.regionstore.runtime.Feature;
 import io.regionstore.runtime.Service;
+import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * gateway takes the record from its seeds, and the other roles read the coordination store.
  */
 final class ConfigurationSource {
-  private final String nodeName; private final Settings settings;
+  private final String nodeName;
+  private final Settings settings;
   private final ConfigurationReplica replica;
   private volatile @Nullable RegisteringStore firstShardStore;
 
@@ -30,14 +31,17 @@ final class ConfigurationSource {
             .setVersion(ServerProcess.getVersion())
             .setSupportedFeatureLevel(Feature.SUPPORTED_LEVEL)
             .build();
-    var liveSettings = new LiveSettings(configuration.settings()); settings = liveSettings.createView();
- replica = new ConfigurationReplica(release, liveSettings, refusalHandler);
+    var liveSettings = new LiveSettings(configuration.settings());
+    settings = liveSettings.createView();
+    replica = new ConfigurationReplica(release, liveSettings, refusalHandler);
   }
 
   /** Returns the settings of the file, with the current cluster-wide values. */
- Settings getSettings() { return settings; }
+  Settings getSettings() {
+    return settings;
+  }
 
- ConfigurationReplica getReplica() {
+  ConfigurationReplica getReplica() {
     return replica;
   }
 

@@ -1,20 +1,22 @@
 package io.regionstore.launcher;
 
-import io.regionstore.region.RegionSettings;
-import io.regionstore.runtime.StoreException;
-import java.util.List;
-import io.regionstore.storage.StorageSettings;
-import io.regionstore.runtime.Settings;
-import io.regionstore.runtime.Setting;
-import io.regionstore.master.MasterSettings;
 import io.regionstore.fileservice.FileServiceSettings;
-import java.util.TreeMap;
-import java.util.Map;
-import org.slf4j.LoggerFactory;
+import io.regionstore.master.MasterSettings;
 import io.regionstore.monitoring.configuration.SettingTarget;
+import io.regionstore.region.RegionSettings;
+import io.regionstore.runtime.Setting;
+import io.regionstore.runtime.Settings;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.storage.StorageSettings;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
- * The settings of one process: those of its file, and above them the cluster-wide ones. Thread-safe.
+ * The settings of one process: those of its file, and above them the cluster-wide ones.
+ * Thread-safe.
  *
  * <p>To make a setting live, read it with {@link Settings#watchValue} everywhere, and list it here.
  */
@@ -27,7 +29,11 @@ final class LiveSettings implements SettingTarget {
   private static final long MAX_SIZE_BYTES = 1L << 40;
 
   private static final List<Setting<Long>> SIZES =
-      List.of(FileServiceSettings.REPAIR_RATE, FileServiceSettings.SCRUB_RATE, FileServiceSettings.MAX_QUEUED_SIZE, StorageSettings.COMPACTION_RATE);
+      List.of(
+          FileServiceSettings.REPAIR_RATE,
+          FileServiceSettings.SCRUB_RATE,
+          FileServiceSettings.MAX_QUEUED_SIZE,
+          StorageSettings.COMPACTION_RATE);
 
   private static final List<Setting<?>> OTHER_SETTINGS =
       List.of(
@@ -68,10 +74,12 @@ final class LiveSettings implements SettingTarget {
   @Override
   public void checkValue(String key, String text) {
     Setting<?> setting = findLiveSetting(key, key + "=" + text);
-    if (new Settings(Map.of(key, text)).get(setting) instanceof Long sizeBytes && SIZES.contains(setting)) {
+    if (new Settings(Map.of(key, text)).get(setting) instanceof Long sizeBytes
+        && SIZES.contains(setting)) {
       StoreException.checkArgument(
           sizeBytes >= MIN_SIZE_BYTES && sizeBytes <= MAX_SIZE_BYTES,
-          "invalid setting %s=%s: expected 1MiB to 1TiB for the whole cluster".formatted(key, text));
+          "invalid setting %s=%s: expected 1MiB to 1TiB for the whole cluster"
+              .formatted(key, text));
     }
   }
 
@@ -84,7 +92,8 @@ final class LiveSettings implements SettingTarget {
             checkValue(key, text);
             values.put(key, text);
           } catch (StoreException rejection) {
-            LOGGER.warn("Ignoring a cluster-wide setting of another release: {}", rejection.getMessage());
+            LOGGER.warn(
+                "Ignoring a cluster-wide setting of another release: {}", rejection.getMessage());
           }
         });
     currentSettings = new Settings(values);
@@ -94,7 +103,10 @@ final class LiveSettings implements SettingTarget {
 
   private static Setting<?> findLiveSetting(String key, String displayText) {
     Setting<?> setting = SettingCatalog.findSetting(key, displayText);
-    StoreException.checkArgument(isLive(setting), key + " is not a live setting: change it in the configuration files, and do a rolling restart");
+    StoreException.checkArgument(
+        isLive(setting),
+        key
+            + " is not a live setting: change it in the configuration files, and do a rolling restart");
     return setting;
   }
 }

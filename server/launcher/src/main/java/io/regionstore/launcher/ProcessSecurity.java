@@ -1,6 +1,5 @@
 package io.regionstore.launcher;
 
-import java.security.cert.X509Certificate;
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.coordination.ProcessContext;
@@ -31,6 +30,7 @@ import io.regionstore.security.PolicyService;
 import io.regionstore.security.SecuritySettings;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -71,7 +71,8 @@ final class ProcessSecurity {
     return credential;
   }
 
-  private static void checkHost(Credential credential, X509Certificate certificate, Address address) {
+  private static void checkHost(
+      Credential credential, X509Certificate certificate, Address address) {
     if (!CertificateNames.hasHost(certificate, address.host())) {
       throw createError(
           "the credential %s was not issued for %s, the host of %s. Run 'regionstore security issue-server %s'"
@@ -208,10 +209,7 @@ final class ProcessSecurity {
   private static void warnOfExpiry(Credential credential) {
     Instant expiry = credential.getCertificate().getNotAfter().toInstant();
     if (Instant.now().plus(EXPIRY_WARNING_PERIOD).isAfter(expiry)) {
-      LOGGER.warn(
-          "The credential {} expires at {}. Renew it",
-          credential,
-          expiry);
+      LOGGER.warn("The credential {} expires at {}. Renew it", credential, expiry);
     }
   }
 

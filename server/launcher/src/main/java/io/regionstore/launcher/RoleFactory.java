@@ -118,7 +118,10 @@ record RoleFactory(
     List<Shard> otherShards =
         IntStream.range(1, runtime.getShards().size()).mapToObj(this::wrapShard).toList();
     var gateway =
-        new Gateway(configurationSource.getSettings(), configuration.getListenAddress(), runtime,
+        new Gateway(
+            configurationSource.getSettings(),
+            configuration.getListenAddress(),
+            runtime,
             Stream.concat(Stream.of(firstShard), otherShards.stream())
                 .map(Shard::transport)
                 .toList(),
@@ -163,7 +166,8 @@ record RoleFactory(
   private ProcessContext createContext(Shard shard) {
     return new ProcessContext(
         configuration.name(),
-        configuration.address().withShardIndex(shard.index()), configurationSource.getSettings(),
+        configuration.address().withShardIndex(shard.index()),
+        configurationSource.getSettings(),
         shard.environment(),
         shard.transport(),
         configurationSource.wrapStore(

@@ -84,7 +84,8 @@ public final class ServerSettings {
 
   public static final List<Setting<?>> ALL =
       List.of(
-          ADDRESS, ListenAddress.SETTING,
+          ADDRESS,
+          ListenAddress.SETTING,
           NAME,
           WallClockService.HOST_ID,
           DATA_DIRECTORY,

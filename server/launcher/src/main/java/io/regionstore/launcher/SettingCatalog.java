@@ -87,14 +87,19 @@ public final class SettingCatalog {
         String defaultText =
             setting.defaultText().isEmpty() ? "empty" : "`" + setting.defaultText() + "`";
         page.append(
-            "| `%s` | %s | %s | %s |\n".formatted(setting.key(), defaultText, LiveSettings.isLive(setting) ? "yes" : "", setting.description()));
+            "| `%s` | %s | %s | %s |\n"
+                .formatted(
+                    setting.key(),
+                    defaultText,
+                    LiveSettings.isLive(setting) ? "yes" : "",
+                    setting.description()));
       }
     }
     return page.toString();
   }
 
   /** Throws {@code INVALID_ARGUMENT}, which quotes {@code displayText}, for an unknown key. */
- static Setting<?> findSetting(String key, String displayText) {
+  static Setting<?> findSetting(String key, String displayText) {
     StoreException.checkArgument(
         !REMOVED_TIMEOUT_KEYS.contains(key),
         ("the setting %1$s was removed in 0.4.0, because a timeout could lose acknowledged writes."

@@ -1,27 +1,28 @@
 package io.regionstore.launcher;
 
-import io.regionstore.client.RegionStoreClient;
-import java.io.IOException;
-import java.time.Duration;
-import java.util.ArrayList;
-import org.junit.jupiter.api.Timeout;
-import java.util.concurrent.Callable;
-import java.nio.file.Files;
-import org.junit.jupiter.api.io.TempDir;
-import io.regionstore.rpc.LocalPorts;
-import java.util.concurrent.FutureTask;
-import java.util.List;
-import java.nio.file.Path;
-import java.net.ServerSocket;
-import java.net.InetAddress;
-import io.regionstore.rpc.Address;
-import io.regionstore.client.ClientOptions;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.AfterEach;
-import io.regionstore.client.TableDefinition;
-import java.net.Socket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+
+import io.regionstore.client.ClientOptions;
+import io.regionstore.client.RegionStoreClient;
+import io.regionstore.client.TableDefinition;
+import io.regionstore.rpc.Address;
+import io.regionstore.rpc.LocalPorts;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Each process listens on other ports than it advertises, and this test forwards between them. */
 @Timeout(300)
@@ -54,9 +55,20 @@ class ListenAddressTest {
     ClientOptions options = ClientOptions.forSeeds(List.of(startProcess(Role.MASTER)));
 
     try (var client = RegionStoreClient.connect(options)) {
-      await().atMost(Duration.ofMinutes(3)).ignoreExceptions().untilAsserted(() -> assertThat(client.getAdmin().listNodes()).hasSize(8).allMatch(node -> node.state().equals("live") && Address.parse(node.address()).port() < nextPort));
-      client.getAdmin().createTable(TableDefinition.of("counters", "f"));
-      assertThat(client.getTable("counters").increment(new byte[1], "f", new byte[1], 7)).isEqualTo(7);
+      await()
+          .atMost(Duration.ofMinutes(3))
+          .ignoreExceptions()
+          .untilAsserted(
+              () ->
+                  assertThat(client.getAdmin().listNodes())
+                      .hasSize(8)
+                      .allMatch(
+                          node ->
+                              node.state().equals("live")
+                                  && Address.parse(node.address()).port() < nextPort));
+      client.getAdmin().createTable(TableDefinition.create("counters").withFamily("f"));
+      assertThat(client.getTable("counters").increment(new byte[1], "f", new byte[1], 7))
+          .isEqualTo(7);
     }
   }
 
@@ -66,31 +78,48 @@ class ListenAddressTest {
     for (int count = 0; count < role.getPortCount(); count++) {
       startForwarder(nextPort++);
     }
-    Path file = Files.write(directory.resolve(port + ".properties"), List.of(
-        "server.address=127.0.0.1:" + port,
-        "server.listen-address=127.0.0.1:" + (port + LISTEN_PORT_OFFSET),
-        "server.data-directory=" + port,
-        "server.warmup-enabled=false",
-        "file-server.failure-domain=" + port,
-        "coordinators=127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d".formatted(basePort, basePort + 5, basePort + 10)));
-    processes.add(new ProcessBuilder(LocalProcess.getJavaExecutable(), "-Xmx2g", "-XX:TieredStopAtLevel=1", "-cp", LocalProcess.getAbsoluteClassPath(), ServerProcess.class.getName(), role.toString(), file.toString())
-        .redirectErrorStream(true).redirectOutput(directory.resolve(port + ".log").toFile()).start());
+    Path file =
+        Files.write(
+            directory.resolve(port + ".properties"),
+            List.of(
+                "server.address=127.0.0.1:" + port,
+                "server.listen-address=127.0.0.1:" + (port + LISTEN_PORT_OFFSET),
+                "server.data-directory=" + port,
+                "server.warmup-enabled=false",
+                "file-server.failure-domain=" + port,
+                "coordinators=127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d"
+                    .formatted(basePort, basePort + 5, basePort + 10)));
+    processes.add(
+        new ProcessBuilder(
+                LocalProcess.getJavaExecutable(),
+                "-Xmx2g",
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                LocalProcess.getAbsoluteClassPath(),
+                ServerProcess.class.getName(),
+                role.toString(),
+                file.toString())
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve(port + ".log").toFile())
+            .start());
     return new Address("127.0.0.1", port);
   }
 
   private void startForwarder(int port) throws IOException {
     var forwarder = new ServerSocket(port, 0, InetAddress.getLoopbackAddress());
     forwarders.add(forwarder);
-    startTask(() -> {
-      while (true) {
-        Socket caller = forwarder.accept();
-        startTask(() -> forwardConnection(caller, port + LISTEN_PORT_OFFSET));
-      }
-    });
+    startTask(
+        () -> {
+          while (true) {
+            Socket caller = forwarder.accept();
+            startTask(() -> forwardConnection(caller, port + LISTEN_PORT_OFFSET));
+          }
+        });
   }
 
   private static long forwardConnection(Socket caller, int targetPort) throws IOException {
-    try (caller; var target = new Socket(InetAddress.getLoopbackAddress(), targetPort)) {
+    try (caller;
+        var target = new Socket(InetAddress.getLoopbackAddress(), targetPort)) {
       startTask(() -> copyStream(caller, target));
       return copyStream(target, caller);
     }

@@ -1,15 +1,17 @@
 package io.regionstore.launcher;
 
-import io.regionstore.region.RegionSettings;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.regionstore.storage.StorageSettings;
-import org.junit.jupiter.api.Test;
-import java.util.Map;
-import java.util.function.Supplier;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.regionstore.runtime.Settings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.regionstore.region.RegionSettings;
+import io.regionstore.runtime.Settings;
+import io.regionstore.storage.StorageSettings;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class LiveSettingsTest {
   private static final String RATE_KEY = StorageSettings.COMPACTION_RATE.key();
 
@@ -29,7 +31,8 @@ class LiveSettingsTest {
   void updatesDerivedSettingsExceptForTheirOwnValues() {
     Settings derived = settings.createView().withValue(RegionSettings.AUTOMATIC_COMPACTION, "true");
 
-    settings.applyValues(Map.of(RATE_KEY, "3MiB", RegionSettings.AUTOMATIC_COMPACTION.key(), "false"));
+    settings.applyValues(
+        Map.of(RATE_KEY, "3MiB", RegionSettings.AUTOMATIC_COMPACTION.key(), "false"));
 
     assertThat(derived.get(StorageSettings.COMPACTION_RATE)).isEqualTo(3 << 20);
     assertThat(derived.get(RegionSettings.AUTOMATIC_COMPACTION)).isTrue();
@@ -39,7 +42,8 @@ class LiveSettingsTest {
   void ignoresKeysAndValuesOfAnotherRelease() {
     settings.applyValues(Map.of("later.key", "1", RATE_KEY, "auto", "region.split-load", "7"));
 
-    assertThat(settings.createView().values()).isEqualTo(Map.of(RATE_KEY, "2MiB", "region.split-load", "7"));
+    assertThat(settings.createView().values())
+        .isEqualTo(Map.of(RATE_KEY, "2MiB", "region.split-load", "7"));
   }
 
   @ParameterizedTest

@@ -1,7 +1,5 @@
 package io.regionstore.launcher;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +16,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ServerConfigurationTest {
   /** The second address is reserved for documentation. Loading a file connects to nothing. */
@@ -63,15 +63,28 @@ class ServerConfigurationTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"'', 127.0.0.1:7400", "0.0.0.0, 0.0.0.0:7400", "[::], [::]:7400", "0.0.0.0:9, 0.0.0.0:9"})
+  @CsvSource({
+    "'', 127.0.0.1:7400",
+    "0.0.0.0, 0.0.0.0:7400",
+    "[::], [::]:7400",
+    "0.0.0.0:9, 0.0.0.0:9"
+  })
   void selectsListenAddress(String text, String expectedAddress) throws IOException {
-    assertThat(load(Role.MASTER, "security.mode=none\nserver.listen-address=" + text).getListenAddress()).hasToString(expectedAddress);
+    assertThat(
+            load(Role.MASTER, "security.mode=none\nserver.listen-address=" + text)
+                .getListenAddress())
+        .hasToString(expectedAddress);
   }
 
   @ParameterizedTest
-  @CsvSource({"0.0.0.0, not a loopback address", "127.0.0.1:65535, needs 2 consecutive ports", ":9, expected HOST:PORT"})
+  @CsvSource({
+    "0.0.0.0, not a loopback address",
+    "127.0.0.1:65535, needs 2 consecutive ports",
+    ":9, expected HOST:PORT"
+  })
   void rejectsInvalidListenAddress(String text, String expectedMessage) {
-    assertThatThrownBy(() -> load(Role.MASTER, "server.listen-address=" + text)).hasMessageContainingAll("server.listen-address=" + text, expectedMessage);
+    assertThatThrownBy(() -> load(Role.MASTER, "server.listen-address=" + text))
+        .hasMessageContainingAll("server.listen-address=" + text, expectedMessage);
   }
 
   @Test

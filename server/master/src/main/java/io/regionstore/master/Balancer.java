@@ -90,7 +90,10 @@ final class Balancer {
         (double) fencedServerCount);
   }
 
-  private void balanceServers() { if (!term.getSetting(MasterSettings.BALANCER_ENABLED)) { return; }
+  private void balanceServers() {
+    if (!term.getSetting(MasterSettings.BALANCER_ENABLED)) {
+      return;
+    }
     slowServerDetector.updateWeights(mover.listMovingServerIds());
     // Replays stall their whole hosts. Each fence would add another, and each move a flush.
     ReplayPeriod replayPeriod = monitor.getReplayPeriod();

@@ -64,16 +64,16 @@ final class MergeCoordinator {
   }
 
   void start(ClusterClock clock) {
-    
-      term.runPeriodically(
-          PLAN_INTERVAL,
-          () -> {
-if (term.getSetting(MasterSettings.MERGE_ENABLED) && clock.isSynchronized()) {
-              planner
-                  .findNextPairs(clock.getSynchronizedTimes().erasureMicros())
-                  .forEach(this::startAutomaticMerge);
-            }
-          });
+
+    term.runPeriodically(
+        PLAN_INTERVAL,
+        () -> {
+          if (term.getSetting(MasterSettings.MERGE_ENABLED) && clock.isSynchronized()) {
+            planner
+                .findNextPairs(clock.getSynchronizedTimes().erasureMicros())
+                .forEach(this::startAutomaticMerge);
+          }
+        });
   }
 
   /** Completes when the merged region serves. A repeated request succeeds too. */

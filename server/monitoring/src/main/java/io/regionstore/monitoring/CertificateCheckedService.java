@@ -1,10 +1,10 @@
 package io.regionstore.monitoring;
 
-import java.security.cert.X509Certificate;
 import io.regionstore.rpc.Credential;
 import io.regionstore.runtime.MetricSink;
 import io.regionstore.runtime.Service;
 import io.regionstore.security.AccessControl;
+import java.security.cert.X509Certificate;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +34,11 @@ public record CertificateCheckedService(Service delegate, Credential credential)
   public Optional<String> findUnreadyReason() {
     return credential
         .findValidityError()
-        .map(error -> error + ". Renew it" + credential.findReloadError().map(cause -> ": " + cause).orElse(""))
+        .map(
+            error ->
+                error
+                    + ". Renew it"
+                    + credential.findReloadError().map(cause -> ": " + cause).orElse(""))
         .or(delegate::findUnreadyReason);
   }
 
@@ -61,11 +65,24 @@ public record CertificateCheckedService(Service delegate, Credential credential)
   @Override
   public void reportMetrics(MetricSink sink) {
     delegate.reportMetrics(sink);
-    sink.addGauge("certificate.expiry.timestamp.seconds", "When the certificate in use expires", getExpirySeconds(credential.getCertificate()), "issuer", credential.getCertificate().getIssuerX500Principal().getName());
+    sink.addGauge(
+        "certificate.expiry.timestamp.seconds",
+        "When the certificate in use expires",
+        getExpirySeconds(credential.getCertificate()),
+        "issuer",
+        credential.getCertificate().getIssuerX500Principal().getName());
     for (X509Certificate authority : credential.listAuthorities()) {
-      sink.addGauge("authority.expiry.timestamp.seconds", "When a trusted authority expires", getExpirySeconds(authority), "authority", authority.getSubjectX500Principal().getName());
+      sink.addGauge(
+          "authority.expiry.timestamp.seconds",
+          "When a trusted authority expires",
+          getExpirySeconds(authority),
+          "authority",
+          authority.getSubjectX500Principal().getName());
     }
-    sink.addGauge("credential.reload.failed", "1 while the credential's files are unusable", credential.findReloadError().isPresent() ? 1 : 0);
+    sink.addGauge(
+        "credential.reload.failed",
+        "1 while the credential's files are unusable",
+        credential.findReloadError().isPresent() ? 1 : 0);
   }
 
   private static double getExpirySeconds(X509Certificate certificate) {

@@ -71,7 +71,11 @@ final class HttpEndpoint implements AutoCloseable {
   /** Bounds the heap that requests use, since a master aggregates every region for each. */
   private final Semaphore handlerPermits = new Semaphore(2, /* fair= */ true);
 
-  HttpEndpoint(Address address, String advertisedHost, List<Route> routes, @Nullable AccessControl accessControl) {
+  HttpEndpoint(
+      Address address,
+      String advertisedHost,
+      List<Route> routes,
+      @Nullable AccessControl accessControl) {
     this.security = accessControl == null ? null : new HttpSecurity(accessControl);
     this.advertisedHost = advertisedHost;
     routesByPath = routes.stream().collect(Collectors.toMap(Route::path, route -> route));

@@ -89,7 +89,9 @@ public final class Monitoring {
   public static AutoCloseable serve(
       Address address, Target target, @Nullable AccessControl accessControl) {
     var monitoring = new Monitoring(target, accessControl);
-    AutoCloseable endpoint = new HttpEndpoint(address, target.address().host(), monitoring.createRoutes(), accessControl);
+    AutoCloseable endpoint =
+        new HttpEndpoint(
+            address, target.address().host(), monitoring.createRoutes(), accessControl);
     ScheduledExecutorService timer =
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("pause-monitor").daemon().factory());

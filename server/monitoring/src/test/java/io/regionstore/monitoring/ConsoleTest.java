@@ -364,7 +364,8 @@ class ConsoleTest {
   private Address serveConsole(MockConsoleSource consoleSource) throws IOException {
     Address address = LocalPorts.reserveAddress();
     endpoints.add(
-        new HttpEndpoint(address, address.host(), new Console(consoleSource::createState).createRoutes(), null));
+        new HttpEndpoint(
+            address, address.host(), new Console(consoleSource::createState).createRoutes(), null));
     return address;
   }
 

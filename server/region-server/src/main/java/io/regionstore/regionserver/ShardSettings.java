@@ -38,7 +38,9 @@ public final class ShardSettings {
   }
 
   /** Returns the settings of each of {@code shardCount} shards. Quotients are rounded up. */
-  static Settings divideSettings(Settings settings, int shardCount) { return settings.deriveSettings(current -> divideValues(current, shardCount)); }
+  static Settings divideSettings(Settings settings, int shardCount) {
+    return settings.deriveSettings(current -> divideValues(current, shardCount));
+  }
 
   private static Settings divideValues(Settings settings, int shardCount) {
     Settings divided = settings.withValue(RegionSettings.SHARD_COUNT, Integer.toString(shardCount));

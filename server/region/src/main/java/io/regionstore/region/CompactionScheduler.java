@@ -1,6 +1,5 @@
 package io.regionstore.region;
 
-import java.util.function.Supplier;
 import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.region.CompactionQueue.Assessment;
@@ -14,6 +13,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,8 @@ final class CompactionScheduler {
   private final Compactor compactor;
   private final WriteAdmission writeAdmission;
   private final RegionCursor cursor;
-  private final Supplier<Boolean> isEnabled; private final Supplier<Integer> maxConcurrentCompactions;
+  private final Supplier<Boolean> isEnabled;
+  private final Supplier<Integer> maxConcurrentCompactions;
   private final Supplier<Integer> maxDeferredReferenceCount;
 
   /** Planning every region after every compaction would take milliseconds of the event loop. */
@@ -57,7 +58,9 @@ final class CompactionScheduler {
     cursor = new RegionCursor(host.regions());
     this.writeAdmission = writeAdmission;
     maxDeferredReferenceCount = host.settings().watchValue(RegionSettings.MAX_DEFERRED_REFERENCES);
-    isEnabled = host.settings().watchValue(RegionSettings.AUTOMATIC_COMPACTION); maxConcurrentCompactions = host.settings().watchValue(RegionSettings.MAX_CONCURRENT_COMPACTIONS);
+    isEnabled = host.settings().watchValue(RegionSettings.AUTOMATIC_COMPACTION);
+    maxConcurrentCompactions =
+        host.settings().watchValue(RegionSettings.MAX_CONCURRENT_COMPACTIONS);
   }
 
   void start() {

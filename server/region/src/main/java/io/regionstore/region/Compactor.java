@@ -1,6 +1,5 @@
 package io.regionstore.region;
 
-import java.util.function.Supplier;
 import static io.regionstore.protocol.FileReferences.isPartOf;
 import static io.regionstore.protocol.FileReferences.sumSizes;
 
@@ -24,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
@@ -53,11 +53,9 @@ final class Compactor {
   Compactor(HostContext host, JobCommitter jobCommitter) {
     this.host = host;
     this.jobCommitter = jobCommitter;
-    Supplier<Integer> referencesPerSecond = host.settings().watchValue(RegionSettings.REFERENCE_REWRITE_RATE);
- referenceThrottle =
-        new Throttle(
-            host.environment().getEventLoop(),
-            referencesPerSecond::get);
+    Supplier<Integer> referencesPerSecond =
+        host.settings().watchValue(RegionSettings.REFERENCE_REWRITE_RATE);
+    referenceThrottle = new Throttle(host.environment().getEventLoop(), referencesPerSecond::get);
   }
 
   int getRunningCount() {

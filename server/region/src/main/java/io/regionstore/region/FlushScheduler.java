@@ -1,6 +1,5 @@
 package io.regionstore.region;
 
-import java.util.function.Supplier;
 import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Throttle;
@@ -12,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Decides when a host flushes, and truncates its log behind the flushes. */

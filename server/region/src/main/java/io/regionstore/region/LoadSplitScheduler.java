@@ -1,6 +1,5 @@
 package io.regionstore.region;
 
-import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.KeyRange;
@@ -10,6 +9,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,7 +88,10 @@ final class LoadSplitScheduler {
     }
     operationCountsByRegionId = newCounts;
     return busiestRegion != null
-            && busiestCount >= Math.max((double) minOperationsPerSecond.get() * INTERVAL.toSeconds(), MIN_SHARE_OF_HOST * totalCount)
+            && busiestCount
+                >= Math.max(
+                    (double) minOperationsPerSecond.get() * INTERVAL.toSeconds(),
+                    MIN_SHARE_OF_HOST * totalCount)
             && canSplitByLoad(busiestRegion)
         ? busiestRegion
         : null;

@@ -1,6 +1,5 @@
 package io.regionstore.cli;
 
-import java.util.Locale;
 import io.regionstore.commandsupport.ClientArguments;
 import io.regionstore.commandsupport.OutputArguments;
 import io.regionstore.options.ParsingConverter;
@@ -8,6 +7,7 @@ import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.PemFile;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.security.AuthorityReplacement;
 import io.regionstore.security.Grant;
 import io.regionstore.security.Policies;
 import io.regionstore.security.Policy;
@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -40,7 +41,8 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       SecurityCommands.Init.class,
       SecurityCommands.IssueServer.class,
-      SecurityCommands.IssueClient.class, SecurityCommands.ReplaceAuthorities.class,
+      SecurityCommands.IssueClient.class,
+      SecurityCommands.ReplaceAuthorities.class,
       SecurityCommands.GrantRights.class,
       SecurityCommands.RevokeRights.class,
       SecurityCommands.ListRights.class
@@ -83,8 +85,7 @@ final class SecurityCommands {
         converter = ParsingConverter.ToDuration.class,
         description = "The time until the certificate expires. Default: ${DEFAULT-VALUE}.")
     Duration validity;
-
-}
+  }
 
   @Command(
       name = "init",
@@ -149,7 +150,9 @@ final class SecurityCommands {
       footer = "  regionstore security replace-authorities prepare")
   static final class ReplaceAuthorities extends DirectoryCommand {
     enum Step {
-      PREPARE, SWITCH, FINISH;
+      PREPARE,
+      SWITCH,
+      FINISH;
 
       @Override
       public String toString() {
@@ -159,15 +162,17 @@ final class SecurityCommands {
 
     @Parameters(
         paramLabel = "STEP",
-        description = "prepare trusts new authorities too, switch lets them issue every credential, and finish removes the old ones.")
+        description =
+            "prepare trusts new authorities too, switch lets them issue every credential, and finish removes the old ones.")
     private Step step;
 
     @Override
     List<Path> issueCredentials(SecurityDirectory directory) throws IOException {
+      var replacement = new AuthorityReplacement(directory);
       return switch (step) {
-        case PREPARE -> directory.prepareReplacement();
-        case SWITCH -> directory.switchAuthorities();
-        case FINISH -> directory.finishReplacement();
+        case PREPARE -> replacement.prepareReplacement();
+        case SWITCH -> replacement.switchAuthorities();
+        case FINISH -> replacement.finishReplacement();
       };
     }
   }

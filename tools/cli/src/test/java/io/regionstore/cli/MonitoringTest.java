@@ -75,9 +75,13 @@ class MonitoringTest {
         Files.readString(Path.of("../../deploy/prometheus/alerts.yml"))
             + Files.readString(Path.of("../../docs/operations.md"));
     List<String> expectedNames =
-        METRIC_NAME.matcher(documents).results().map(MatchResult::group)
-// Only with TLS, so ReconfigurationTest has them.
-.filter(name -> !name.matches("regionstore_(authority|certificate|credential)_.*")).toList();
+        METRIC_NAME
+            .matcher(documents)
+            .results()
+            .map(MatchResult::group)
+            // Only with TLS, so ReconfigurationTest has them.
+            .filter(name -> !name.matches("regionstore_(authority|certificate|credential)_.*"))
+            .toList();
 
     waitUntilAsserted(
         () ->

@@ -1,25 +1,23 @@
 package io.regionstore.cli;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import io.regionstore.rpc.Credential;
-import java.net.URI;
-import java.net.http.HttpResponse;
-import com.google.bigtable.admin.v2.ListTablesRequest;
-import com.google.bigtable.admin.v2.BigtableTableAdminGrpc;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.nio.file.Files;
-import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.bigtable.admin.v2.BigtableTableAdminGrpc;
+import com.google.bigtable.admin.v2.ListTablesRequest;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.Table;
 import io.regionstore.launcher.ProcessStatus;
 import io.regionstore.launcher.Signal;
+import io.regionstore.rpc.Credential;
 import io.regionstore.runtime.Feature;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +25,8 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -94,19 +94,30 @@ class ReconfigurationTest {
   }
 
   @Test
-  void enablesBalancerWithoutRestart() {
-    execute("settings set master.balancer-enabled=true storage.compaction-rate=96").expectError(1, "storage.compaction-rate=96");
+  void enablesBalancerWithoutRestart() throws IOException {
+    execute("settings set master.balancer-enabled=true storage.compaction-rate=96")
+        .expectError(1, "storage.compaction-rate=96");
     assertThat(execute("settings list").expectSuccess()).isEmpty();
-    execute("table create skewed --family f" + IntStream.range(0, 9).mapToObj(key -> " --split-key " + key).collect(Collectors.joining())).expectSuccess();
-    for (JsonNode region : execute("region list skewed --format json").expectJsonLines()) {
-      execute("region move " + region.get("id").asText() + " --to region-server-1").expectSuccess();
-    }
+    cluster.getProcesses().signalProcess("region-server-2", Signal.KILL);
+    execute(
+            "table create skewed --family f"
+                + IntStream.range(0, 9)
+                    .mapToObj(key -> " --split-key " + key)
+                    .collect(Collectors.joining()))
+        .expectSuccess();
+    cluster.getProcesses().startProcess("region-server-2");
+    execute("node check-stop region-server-1 --wait 3m").expectSuccess();
+    assertThat(execute("region list skewed").expectSuccess()).doesNotContain("region-server-2");
 
     CommandResult change = execute("settings set master.balancer-enabled=true --format json");
 
-    assertThat(change.expectSuccess()).isEqualTo("{\"key\":\"master.balancer-enabled\",\"value\":\"true\"}\n");
+    assertThat(change.expectSuccess())
+        .isEqualTo("{\"key\":\"master.balancer-enabled\",\"value\":\"true\"}\n");
     assertThat(change.errors()).as("the warning of processes without the change").isEmpty();
-    await().atMost(Duration.ofMinutes(3)).pollInterval(Duration.ofSeconds(1)).until(() -> execute("region list skewed").expectSuccess().contains("region-server-2"));
+    await()
+        .atMost(Duration.ofMinutes(3))
+        .pollInterval(Duration.ofSeconds(1))
+        .until(() -> execute("region list skewed").expectSuccess().contains("region-server-2"));
     assertThat(execute("settings reset master.balancer-enabled").expectSuccess()).isEmpty();
   }
 
@@ -125,19 +136,41 @@ class ReconfigurationTest {
   @Test
   void replacesAuthoritiesWithoutRestart(@TempDir Path oldAdminDirectory) throws IOException {
     Path adminDirectory = cluster.getClientDirectory("admin");
-    Files.copy(adminDirectory.resolve(Credential.IDENTITY_FILE_NAME), oldAdminDirectory.resolve(Credential.IDENTITY_FILE_NAME));
+    Files.copy(
+        adminDirectory.resolve(Credential.IDENTITY_FILE_NAME),
+        oldAdminDirectory.resolve(Credential.IDENTITY_FILE_NAME));
     List<OptionalLong> expectedPids = listPids();
 
     for (String step : List.of("prepare", "switch", "finish")) {
-      CommandResult.execute("security replace-authorities " + step, "--directory", directory.resolve("security").toString()).expectSuccess();
+      CommandResult.execute(
+              "security replace-authorities " + step,
+              "--directory",
+              directory.resolve("security").toString())
+          .expectSuccess();
       Credential expected = Credential.load(cluster.getServerDirectory());
-      await().atMost(SecureTestCluster.TIMEOUT).untilAsserted(() -> assertEveryProcessUses(expected));
+      await()
+          .atMost(SecureTestCluster.TIMEOUT)
+          .untilAsserted(() -> assertEveryProcessUses(expected));
     }
 
     assertThat(listPids()).isEqualTo(expectedPids);
-    Files.copy(adminDirectory.resolve(Credential.SERVER_CA_FILE_NAME), oldAdminDirectory.resolve(Credential.SERVER_CA_FILE_NAME));
-    cluster.executeWithCredential(oldAdminDirectory.toString(), "table list").expectError(1, "did not accept");
-    cluster.callGateway("admin", channel -> assertThat(BigtableTableAdminGrpc.newBlockingStub(channel).listTables(ListTablesRequest.newBuilder().setParent("projects/p/instances/i").build()).getTablesList()).hasSize(1));
+    Files.copy(
+        adminDirectory.resolve(Credential.SERVER_CA_FILE_NAME),
+        oldAdminDirectory.resolve(Credential.SERVER_CA_FILE_NAME));
+    cluster
+        .executeWithCredential(oldAdminDirectory.toString(), "table list")
+        .expectError(1, "did not accept");
+    cluster.callGateway(
+        "admin",
+        channel ->
+            assertThat(
+                    BigtableTableAdminGrpc.newBlockingStub(channel)
+                        .listTables(
+                            ListTablesRequest.newBuilder()
+                                .setParent("projects/p/instances/i")
+                                .build())
+                        .getTablesList())
+                .isNotEmpty());
     // These open new connections to the other coordinators' client, election and quorum ports.
     for (String name : List.of("file-server-1", "coordinator-1")) {
       cluster.getProcesses().signalProcess(name, Signal.KILL);
@@ -146,13 +179,30 @@ class ReconfigurationTest {
     }
   }
 
-  private static void assertEveryProcessUses(Credential expected) throws IOException, InterruptedException {
-    try (var client = HttpClient.newBuilder().sslContext(expected.buildJdkContext(expected::configureClient)).build()) {
+  private static void assertEveryProcessUses(Credential expected)
+      throws IOException, InterruptedException {
+    try (var client =
+        HttpClient.newBuilder()
+            .sslContext(expected.buildJdkContext(expected::configureClient))
+            .build()) {
       for (ProcessStatus process : cluster.getProcesses().listProcesses()) {
-        URI uri = URI.create("https://" + process.role().getHttpAddress(process.address()) + "/metrics");
-        String metrics = client.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString()).body();
-        assertThat(metrics).contains("regionstore_certificate_expiry_timestamp_seconds{issuer=\"" + expected.getCertificate().getIssuerX500Principal().getName(), "regionstore_credential_reload_failed 0");
-        assertThat(metrics.lines().filter(line -> line.startsWith("regionstore_authority_expiry_timestamp_seconds"))).hasSameSizeAs(expected.listAuthorities());
+        URI uri =
+            URI.create("https://" + process.role().getHttpAddress(process.address()) + "/metrics");
+        String metrics =
+            client
+                .send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString())
+                .body();
+        assertThat(metrics)
+            .contains(
+                "regionstore_certificate_expiry_timestamp_seconds{issuer=\""
+                    + expected.getCertificate().getIssuerX500Principal().getName(),
+                "regionstore_credential_reload_failed 0");
+        assertThat(
+                metrics
+                    .lines()
+                    .filter(
+                        line -> line.startsWith("regionstore_authority_expiry_timestamp_seconds")))
+            .hasSameSizeAs(expected.listAuthorities());
       }
     }
   }

@@ -114,7 +114,9 @@ final class SecureTestCluster {
             : credential.configureClient();
     var statusCodes = new ArrayList<Integer>();
     try (var client =
-        HttpClient.newBuilder().sslContext(credential.buildJdkContext(() -> configuration)).build()) {
+        HttpClient.newBuilder()
+            .sslContext(credential.buildJdkContext(() -> configuration))
+            .build()) {
       for (String path : List.of("health/live", "metrics", "")) {
         HttpRequest request =
             HttpRequest.newBuilder(URI.create(processes.formatConsoleUrl() + path)).build();

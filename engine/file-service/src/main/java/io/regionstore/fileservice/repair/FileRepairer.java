@@ -1,6 +1,5 @@
 package io.regionstore.fileservice.repair;
 
-import java.util.function.Supplier;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.FileHealthReport;
 import io.regionstore.fileservice.FileMethods;
@@ -31,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

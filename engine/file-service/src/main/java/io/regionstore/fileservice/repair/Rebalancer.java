@@ -1,6 +1,5 @@
 package io.regionstore.fileservice.repair;
 
-import java.util.function.Supplier;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.catalog.FileRecords;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -108,7 +108,7 @@ final class Rebalancer {
     var moves = new TreeMap<String, Queue<FileMove>>();
     if (serverNames.equals(previousServerNames)) {
       long maxReceivedBytes = (long) (0.5 * repairBytesPerSecond.get() * interval.toSeconds());
- var planner = new RebalancePlanner(servers, maxReceivedBytes);
+      var planner = new RebalancePlanner(servers, maxReceivedBytes);
       for (long fileId : previousFileIds) {
         FileRecord file = files.get(fileId);
         if (file != null) {

@@ -1,6 +1,5 @@
 package io.regionstore.fileservice.server;
 
-import java.util.function.LongSupplier;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.FileServiceSettings;
@@ -24,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -53,7 +53,8 @@ final class ReplicaCopier {
     this.loop = context.environment().getEventLoop();
     this.catalog = catalog;
     this.store = store;
-    Supplier<Long> receiveBytesPerSecond = context.settings().watchValue(FileServiceSettings.REPAIR_RATE);
+    Supplier<Long> receiveBytesPerSecond =
+        context.settings().watchValue(FileServiceSettings.REPAIR_RATE);
     this.sendBytesPerSecond = () -> SEND_RATE_FACTOR * receiveBytesPerSecond.get();
     this.receiveThrottle = new Throttle(loop, receiveBytesPerSecond::get);
     this.sendThrottle = new Throttle(loop, sendBytesPerSecond::getAsLong);

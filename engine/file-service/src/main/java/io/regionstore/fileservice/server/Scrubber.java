@@ -1,6 +1,5 @@
 package io.regionstore.fileservice.server;
 
-import java.util.function.Supplier;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.regionstore.coordination.ProcessContext;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Reads all replicas in id order, so that one that has decayed is marked as damaged and repaired.
@@ -72,8 +72,11 @@ final class Scrubber {
     this.store = store;
     this.diskMonitor = diskMonitor;
     this.period = context.settings().get(FileServiceSettings.SCRUB_PERIOD);
-    Supplier<Long> minBytesPerSecond = context.settings().watchValue(FileServiceSettings.SCRUB_RATE);
-    this.throttle = new Throttle(loop, () -> Math.max(minBytesPerSecond.get().doubleValue(), requiredBytesPerSecond));
+    Supplier<Long> minBytesPerSecond =
+        context.settings().watchValue(FileServiceSettings.SCRUB_RATE);
+    this.throttle =
+        new Throttle(
+            loop, () -> Math.max(minBytesPerSecond.get().doubleValue(), requiredBytesPerSecond));
     this.position = new ScrubPosition(0, environment.getWallClockMicros());
     this.nextRateUpdateNanos = loop.getMonotonicNanos();
     this.lastSaveNanos = loop.getMonotonicNanos();

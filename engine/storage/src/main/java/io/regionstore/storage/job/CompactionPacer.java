@@ -1,6 +1,5 @@
 package io.regionstore.storage.job;
 
-import java.util.function.Supplier;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Throttle;
@@ -8,6 +7,7 @@ import io.regionstore.storage.policy.CompactionPolicy;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Chooses the bytes a second that all compactions together may append, so that a server's flushes
@@ -118,10 +118,11 @@ public final class CompactionPacer {
   private double getBytesPerSecond() {
     double flushRate = getFlushBytesPerSecond();
     long baseRate = baseBytesPerSecond.get();
- return Math.clamp(
+    return Math.clamp(
         backlogBytes / DECAY_SECONDS
             + (runningFlushCount > 0 ? 0 : USUAL_FLUSH_RATE_FACTOR * flushRate),
-        MIN_BASE_RATE_SHARE * baseRate, baseRate + MAX_FLUSH_RATE_FACTOR * flushRate);
+        MIN_BASE_RATE_SHARE * baseRate,
+        baseRate + MAX_FLUSH_RATE_FACTOR * flushRate);
   }
 
   private double getFlushBytesPerSecond() {

@@ -14,14 +14,17 @@ import org.slf4j.LoggerFactory;
 public final class ConfigurationReplica {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConfigurationReplica.class);
 
-  private final NodeRelease release; private final SettingTarget settingTarget;
+  private final NodeRelease release;
+  private final SettingTarget settingTarget;
   private final Consumer<StoreException> refusalHandler;
   private final FeatureGate features = new FeatureGate(FeatureGate.UNKNOWN_LEVEL);
   private volatile ConfigurationRecord record = ConfigurationRecord.getDefaultInstance();
 
   /** {@code refusalHandler} ends the process, whose {@code release} is too old for the cluster. */
-  public ConfigurationReplica(NodeRelease release, SettingTarget settingTarget, Consumer<StoreException> refusalHandler) {
-    this.release = release; this.settingTarget = settingTarget;
+  public ConfigurationReplica(
+      NodeRelease release, SettingTarget settingTarget, Consumer<StoreException> refusalHandler) {
+    this.release = release;
+    this.settingTarget = settingTarget;
     this.refusalHandler = refusalHandler;
   }
 
@@ -29,9 +32,11 @@ public final class ConfigurationReplica {
     return features;
   }
 
-  SettingTarget getSettingTarget() { return settingTarget; }
+  SettingTarget getSettingTarget() {
+    return settingTarget;
+  }
 
- public NodeRelease getRelease() {
+  public NodeRelease getRelease() {
     return release;
   }
 
@@ -59,8 +64,10 @@ public final class ConfigurationReplica {
       LOGGER.info("release {} runs at featureLevel={}", release.getVersion(), level);
       features.raiseLevel(level);
     }
-    if (!newRecord.getSettingsMap().equals(record.getSettingsMap())) { settingTarget.applyValues(newRecord.getSettingsMap()); }
- record = newRecord;
+    if (!newRecord.getSettingsMap().equals(record.getSettingsMap())) {
+      settingTarget.applyValues(newRecord.getSettingsMap());
+    }
+    record = newRecord;
     return true;
   }
 

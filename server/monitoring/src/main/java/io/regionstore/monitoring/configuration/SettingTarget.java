@@ -1,6 +1,7 @@
 package io.regionstore.monitoring.configuration;
 
 import java.util.Map;
+
 /** The settings of a process that the configuration record may replace. */
 public interface SettingTarget {
   /** Throws {@code INVALID_ARGUMENT} unless {@code key} is a live setting of this release. */

@@ -1,6 +1,5 @@
 package io.regionstore.monitoring.node;
 
-import io.regionstore.monitoring.configuration.SettingsAdmin;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.coordination.CoordinatorAdmin;
@@ -9,6 +8,7 @@ import io.regionstore.coordination.ProcessContext;
 import io.regionstore.master.Master;
 import io.regionstore.monitoring.configuration.ConfigurationReplica;
 import io.regionstore.monitoring.configuration.ConfigurationStore;
+import io.regionstore.monitoring.configuration.SettingsAdmin;
 import io.regionstore.monitoring.configuration.UpgradeAdmin;
 import io.regionstore.monitoring.history.ClusterHistory;
 import io.regionstore.monitoring.history.HistoryService;
@@ -109,7 +109,7 @@ public final class NodeServices {
         OperatorMethods.CHECK_NODE_STOP, request -> stopChecker.checkStop(request.getName()));
     var configurationStore = new ConfigurationStore(context.coordinationStore());
     new SettingsAdmin(configurationStore, configuration).serveMethods(transport);
- new UpgradeAdmin(configurationStore, queries::listNodes).serveMethods(transport);
+    new UpgradeAdmin(configurationStore, queries::listNodes).serveMethods(transport);
     transport.serve(
         AdminMethods.DECLARE_NODE_LOST,
         AuditLog.wrapHandler(

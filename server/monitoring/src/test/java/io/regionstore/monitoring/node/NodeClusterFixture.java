@@ -1,7 +1,5 @@
 package io.regionstore.monitoring.node;
 
-import io.regionstore.runtime.ErrorCode;
-import io.regionstore.monitoring.configuration.SettingTarget;
 import io.regionstore.client.AsyncAdmin;
 import io.regionstore.client.ClientOptions;
 import io.regionstore.client.NodeInfo;
@@ -13,6 +11,7 @@ import io.regionstore.master.Master;
 import io.regionstore.monitoring.configuration.ConfigurationReplica;
 import io.regionstore.monitoring.configuration.ConfigurationStore;
 import io.regionstore.monitoring.configuration.RegisteringStore;
+import io.regionstore.monitoring.configuration.SettingTarget;
 import io.regionstore.monitoring.history.ClusterHistory;
 import io.regionstore.protocol.ConfigurationRecord;
 import io.regionstore.protocol.NodeIdentity;
@@ -23,6 +22,7 @@ import io.regionstore.regionserver.RegionServer;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Feature;
 import io.regionstore.runtime.Futures;
@@ -192,7 +192,8 @@ abstract class NodeClusterFixture {
                 .setVersion("release-" + supportedLevel)
                 .setSupportedFeatureLevel(supportedLevel)
                 .build(),
-            new NoSettings(), refusal -> refusalsByName.put(nodeName, refusal));
+            new NoSettings(),
+            refusal -> refusalsByName.put(nodeName, refusal));
     configurationsByName.put(nodeName, configuration);
     return configuration;
   }

@@ -122,7 +122,9 @@ class UpgradeTest extends NodeClusterFixture {
       SimulatedProcess oldProcess = simulation.startProcess("old");
       var replica =
           new ConfigurationReplica(
-              NodeRelease.newBuilder().setSupportedFeatureLevel(oldLevel).build(), new NoSettings(), _ -> {});
+              NodeRelease.newBuilder().setSupportedFeatureLevel(oldLevel).build(),
+              new NoSettings(),
+              _ -> {});
       var store = new RegisteringStore(oldProcess.getContext().coordinationStore(), "old", replica);
 
       CompletableFuture<ConfigurationRecord> finalization = finalizeUpgrade();
