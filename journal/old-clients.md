@@ -19,5 +19,6 @@ The code is `INVALID_ARGUMENT`, which old clients report at once and with its me
 forwarding it answered `OFFLINE`, as for a region that is about to open. It now compares the shard index too, and returns the sibling's location. `ShardsTest` restarts servers with fewer and with more shards.
 
 **Tests.** `scripts/test-released-client` builds the real jar of 0.3.0 from the git history. A transport that imitates an old client tests only what its author remembers of it.
+The command lines of 0.1.0 and 0.2.0 were built and run once: `get`, `put`, `increment` and `table list` each printed the upgrade step.
 
 **Kept.** A current client still sends no request with an id to a *server* of 0.2.0 or earlier, which would ignore the id. That protects current programs, and costs one round trip per connection.

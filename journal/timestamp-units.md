@@ -14,6 +14,8 @@ From 1980 on, nanoseconds exceed the year 9999 in microseconds, so that common s
 Seconds and milliseconds differ: a program may use them, or a counter that reaches their range, as version numbers. So the API rejects them only where the cell would expire at once, which only the server knows.
 `put` and `import` take a time since 1970 by definition, and reject all three units in every family. `import` compares the number with the declared unit before it converts it, so its error names the right option.
 
+A file with one cell per line may be an export, which must be restored exactly. So without `--timestamp-unit` it gets a note for its first improbable timestamp, and no error.
+
 **A wrong guess.** No deliberate timestamp was expected in the range of nanoseconds. The project's own export test uses `1L << 60`, which is July 2006. Powers of two are now exempt.
 
 **Not covered.** The client jar of 0.3.0 can still write nanoseconds. The gateway has no exemption. The time ranges of reads and deletes are not checked, since they must be able to name such cells to remove them.

@@ -16,7 +16,7 @@ MODULES := $(SLOW_MODULES) \
 MAVEN := scripts/maven --quiet
 
 ifdef CI
-CI_JOBS := install-tools test-tarball test-alerts
+CI_JOBS := install-tools test-tarball test-released-client test-alerts
 MODULES += bench/hbase/driver
 MAVEN += --activate-profiles compare
 endif
@@ -74,6 +74,9 @@ install-tools:
 # The other tests run from class directories, so this covers the jar and the scripts around it.
 test-tarball:
 	scripts/test-tarball $(report_time)
+
+test-released-client:
+	scripts/test-released-client $(report_time)
 
 test-alerts: install-tools
 	PATH="$$PWD/.build/tools:$$PATH" scripts/test-alerts $(report_time)

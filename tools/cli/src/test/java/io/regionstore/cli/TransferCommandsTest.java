@@ -164,11 +164,15 @@ class TransferCommandsTest {
         EXPORT_HEADER
             + "a,f,q,9223372036854775806,v\nb,f,q,1799222400000000000,v\nc,f,q,1799222400,v\n";
 
-    cluster
-        .execute(
+    CommandResult restore =
+        cluster.execute(
             "import deliberate-copy "
-                + writeFile(cluster.execute("export deliberate").expectSuccess()))
-        .expectSuccess();
+                + writeFile(cluster.execute("export deliberate").expectSuccess()));
+
+    restore.expectSuccess();
+    assertThat(restore.errors())
+        .containsOnlyOnce("note: ")
+        .contains("line 3 is probably in nanoseconds");
 
     assertThat(cluster.execute("export deliberate-copy").expectSuccess()).isEqualTo(expectedExport);
   }

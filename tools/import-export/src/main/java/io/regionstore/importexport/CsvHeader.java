@@ -88,7 +88,11 @@ record CsvHeader(
   boolean isRepeatedBy(List<String> fields) {
     return fields.size() == names.size()
         && IntStream.range(0, names.size())
-            .allMatch(index -> isSameName(fields.get(index), names.get(index)));
+            .allMatch(
+                index ->
+                    isSameName(fields.get(index), names.get(index))
+                        || (fields.get(index).isBlank()
+                            && names.get(index).equals(formatPositionalName(index))));
   }
 
   /** Behind a byte order mark, the parser takes quotes for text. */

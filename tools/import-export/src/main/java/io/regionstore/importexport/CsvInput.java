@@ -76,7 +76,8 @@ final class CsvInput {
     }
     if (mapping.isExported() && indexesByName.size() != Exporter.CSV_COLUMNS.size()) {
       throw new IllegalArgumentException(
-          "expected only the columns %s, or --key-columns".formatted(Exporter.CSV_COLUMNS));
+          "expected only the columns %s. Name the others in --skip-columns, or give --key-columns"
+              .formatted(Exporter.CSV_COLUMNS));
     }
   }
 
@@ -273,8 +274,11 @@ final class CsvInput {
         hasSkippedIndexValue |= hasUnnamedValue;
       } else if (hasUnnamedValue) {
         throw new IllegalArgumentException(
-            "the header has no name for field %d, which holds %s"
-                .formatted(index + 1, FieldText.quoteText(fields.get(index))));
+            "the header has no name for field %d, which holds %s. Quote a value that contains the delimiter, or give --skip-columns %s for an unnamed column"
+                .formatted(
+                    index + 1,
+                    FieldText.quoteText(fields.get(index)),
+                    CsvHeader.formatPositionalName(index)));
       }
     }
   }

@@ -12,6 +12,7 @@ import io.regionstore.client.TableDefinition;
 import io.regionstore.protocol.ByteText;
 import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.PackedMutations;
+import io.regionstore.protocol.TimestampUnit;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
@@ -52,6 +53,7 @@ final class RowLoader implements RowConsumer, AutoCloseable {
   private long rowCount;
   private long stopLineNumber;
   private boolean hasWriteSinceBarrier;
+  private boolean hasReportedUnit;
 
   private static final class PendingMutation {
     final long lineNumber;
@@ -183,12 +185,28 @@ final class RowLoader implements RowConsumer, AutoCloseable {
     }
     PendingMutation current = pending;
     for (Cell cell : row.cells()) {
+      reportFirstUnitMismatch(row.lineNumber(), cell.timestampMicros());
       try {
         current.addCell(cell);
       } catch (InvalidRequestException mutationIsFull) {
         writePart(current);
         current.addCell(cell);
       }
+    }
+  }
+
+  /** A file of another program, in another unit, cannot be distinguished from an export. */
+  private void reportFirstUnitMismatch(long lineNumber, long timestamp) {
+    TimestampUnit unit = TimestampUnit.MICROSECONDS.findOtherProbableUnit(timestamp).orElse(null);
+    if (unit != null && !hasReportedUnit) {
+      hasReportedUnit = true;
+      reportNote(
+          "timestamp=%d in line %d %s. It is not converted without --timestamp-unit %s"
+              .formatted(
+                  timestamp,
+                  lineNumber,
+                  unit.describeMismatch(timestamp, TimestampUnit.MICROSECONDS),
+                  unit));
     }
   }
 

@@ -69,15 +69,18 @@ final class TimestampParser {
   }
 
   private long parseNumber(String text) {
-    if (options.unit() == null && !UNAMBIGUOUS_MICROS.matcher(text).matches()) {
-      throw createError(
-          text,
-          "has no unit. Give --timestamp-unit s, ms, us or ns if it counts from 1970, and otherwise --timestamp-format, such as yyyyMMddHHmmss");
-    }
     TimestampUnit unit = Objects.requireNonNullElse(options.unit(), TimestampUnit.MICROSECONDS);
     var number = new BigDecimal(text);
     long integerPart = number.toBigInteger().longValueExact();
     TimestampUnit probableUnit = unit.findOtherProbableUnit(integerPart).orElse(null);
+    if (options.unit() == null && !UNAMBIGUOUS_MICROS.matcher(text).matches()) {
+      throw createError(
+          text,
+          probableUnit == null
+              ? "has no unit. Give --timestamp-unit s, ms, us or ns if it counts from 1970, or a --timestamp-format such as yyyyMMddHHmmss. If it is a spreadsheet's serial date, format the column as a date and save it again"
+              : "%s. Give --timestamp-unit %s"
+                  .formatted(probableUnit.describeMismatch(integerPart, unit), probableUnit));
+    }
     if (probableUnit != null && !options.allowsAnyTimestamp()) {
       throw createError(
           text,

@@ -231,6 +231,14 @@ class ImporterTest {
   }
 
   @Test
+  void rejectsRepeatedHeaderWithSkippedUnnamedColumn() throws IOException {
+    readColumns("van,,speed\nv1,x,50\nvan,,speed\n", "van", "column-2");
+
+    assertThat(rows).containsExactly("v1 speed=50");
+    assertThat(messages).containsExactly("3: it repeats the header");
+  }
+
+  @Test
   void takesKeyFromUnnamedIndexColumn() throws IOException {
     readColumns(",speed\nv1,50\n", "column-1");
 

@@ -54,6 +54,8 @@ class TimestampParserTest {
           2027-01-06 09:00,  ,  ,              --time-zone
           2026-10-25 02:30,  ,  Europe/Berlin, clock change
           20/03/2021 00:22,  ,  UTC,           --timestamp-format
+          46632.0104166667,  ,  UTC,           serial date
+          1799222400000,     ,  ,              Give --timestamp-unit ms
           20210320002200,    ,  UTC,           --timestamp-format
           23-Feb-22 06:34,   ,  UTC,           --timestamp-format
           2027-01-06 9:00 CST,, ,              --time-zone
