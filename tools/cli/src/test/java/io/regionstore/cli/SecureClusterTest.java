@@ -32,6 +32,7 @@ import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.LocateRequest;
+import io.regionstore.protocol.LocateResponse;
 import io.regionstore.protocol.ReadSnapshotRequest;
 import io.regionstore.protocol.SnapshotHandle;
 import io.regionstore.rpc.Address;
@@ -113,16 +114,15 @@ class SecureClusterTest {
         .executeAs("owner", "table create another --family f")
         .expectError(1, "lacks the admin right on table 'another'");
 
-    long privateId =
+    LocateResponse privateTable =
         cluster
             .callAs(
                 cluster.getClientDirectory("admin"),
                 cluster.getAddresses(Role.REGION_SERVER).getFirst(),
                 DataMethods.LOCATE,
                 LocateRequest.newBuilder().setTableName("private").build())
-            .join()
-            .getSchema()
-            .getTableId();
+            .join();
+    long privateId = privateTable.getSchema().getTableId();
     DropTableRequest mismatchedDrop =
         DropTableRequest.newBuilder().setTableName("owned").setTableId(privateId).build();
     assertThat(cluster.getAddresses(Role.MASTER))
@@ -132,7 +132,7 @@ class SecureClusterTest {
                     .callAs(
                         cluster.getClientDirectory("owner"),
                         master,
-                        AdminMethods.DROP_TABLE,
+                        AdminMethods.DROP_TABLE.withClusterId(privateTable.getClusterId()),
                         mismatchedDrop)
                     .isCompletedExceptionally());
     cluster.executeAs("owner", "table drop owned").expectSuccess();
