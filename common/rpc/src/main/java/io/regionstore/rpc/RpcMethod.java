@@ -87,7 +87,7 @@ public record RpcMethod<Q, R>(
                 caller));
   }
 
-  RpcMethod<Q, R> withClusterId(long clusterId) {
+  public RpcMethod<Q, R> withClusterId(long clusterId) {
     return withOptions(
         new CallOptions(
             clusterId,
