@@ -71,5 +71,5 @@ error looks like a correction, so the fourth row applies to it too.
 
 After a pause of a virtual machine, a process that outlives the master's restart could testify that no correction fell into it. That covers neither a full restart nor a backup, and was not built.
 
-The same argument keeps [some rejections](../docs/architecture.md#steps-of-cluster-time) after a plain downtime. An increment of a counter that expired in it equals one during an error since the restart,
+The same argument keeps [some rejections](confirmed-time.md#the-problem) after a plain downtime. An increment of a counter that expired in it equals one during an error since the restart,
 and only a rejection is right in both. It ends when the counter has expired in both.

@@ -9,7 +9,7 @@ Everything that erases by age used cluster time, which follows a majority at onc
 
 | path | fix |
 | --- | --- |
-| Compaction | Age limits apply at the [erasure time](../docs/architecture.md#steps-of-cluster-time) |
+| Compaction | Age limits apply at the [erasure time](confirmed-time.md#the-problem) |
 | A rule change stored the wrong time permanently | The time is provisional, and `RetirementTimes` lowers it. `ProvisionalRetirements` keeps the affected cells under their old retention version |
 | A time-range delete, or a put near the size limit, rewrote only the visible cells | They rewrite at the erasure time, or are rejected |
 | An increment, append or conditional write overwrote a hidden cell | It is rejected |

@@ -5,7 +5,7 @@ An independent model tester set all clocks a day ahead across writes and a compa
 The compaction had discarded deduplication records with ids from the future, and a region rejects every id up to the newest one that it has discarded.
 Each first attempt was therefore stale, and one without a response could not be retried.
 
-Flushes and compactions now discard by the [stable time](../docs/architecture.md#steps-of-cluster-time) if that is earlier, which also helps the released clients.
+Flushes and compactions now discard by the [stable time](confirmed-time.md#the-problem) if that is earlier, which also helps the released clients.
 A client that kept its ids ahead was rejected: its first operation would still be stale, and its records would stay for the size of the jump.
 
 The cost: after a downtime, records stay longer by its length, for at most 24 hours.
