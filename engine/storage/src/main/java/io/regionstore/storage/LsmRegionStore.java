@@ -3,6 +3,7 @@ package io.regionstore.storage;
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.CellSelection;
+import io.regionstore.protocol.FamilyTimeRange;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.ScanRequest;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The engine's {@link RegionStore}. */
@@ -122,6 +124,16 @@ final class LsmRegionStore implements RegionStore {
         times,
         maxProtectedTimestampMicros,
         (RequestContext) context);
+  }
+
+  @Override
+  public long computeMaxTimestampMicros() {
+    return LongStream.concat(
+            sources.memtables().stream().mapToLong(ArenaMemtable::getMaxTimestampMicros),
+            listFiles().stream()
+                .flatMap(file -> file.getFamilyTimeRangesList().stream())
+                .mapToLong(FamilyTimeRange::getMaxTimestampMicros))
+        .reduce(0, Math::max);
   }
 
   @Override

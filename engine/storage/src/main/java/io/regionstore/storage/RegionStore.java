@@ -54,6 +54,9 @@ public interface RegionStore {
       long maxProtectedTimestampMicros,
       ReadContext context);
 
+  /** Returns an upper bound on the timestamps of the stored cells. It does no I/O. */
+  long computeMaxTimestampMicros();
+
   /**
    * Returns the selected packed cells of a row. The result is empty if there are none. The
    * keys-only flag of {@code selection} applies to scans alone.

@@ -67,6 +67,7 @@ final class MutationResolver {
     Set<ColumnSelector> partlyDeletedColumns = null;
     int mutationCount = 0;
     boolean setsCell = false;
+    long maxExplicitMicros = region.getMaxExplicitTimestampMicros();
     while (mutations.advance()) {
       mutationCount++;
       validateMutation(schema);
@@ -77,6 +78,12 @@ final class MutationResolver {
           assignedTimestampMicros = host.timestamps().assignTimestampMicros(schema);
         }
         mutations.setTimestampMicros(assignedTimestampMicros);
+      } else if (mutations.getType() == MutationType.SET_CELL
+          && mutations.getTimestampMicros() > maxExplicitMicros
+          // An increment or append arrives with the timestamp that it has just been assigned.
+          && !host.timestamps().isLastTimestamp(schema, mutations.getTimestampMicros())) {
+        maxExplicitMicros = mutations.getTimestampMicros();
+        region.setMaxExplicitTimestampMicros(maxExplicitMicros);
       } else if (canUncoverOldVersions(schema)) {
         partlyDeletedColumns =
             Objects.requireNonNullElseGet(
@@ -123,7 +130,9 @@ final class MutationResolver {
                   setsCell,
                   schema,
                   host.getStorageTimes(),
-                  host.cluster().getClusterTimes().maxProtectedTimestampMicros(),
+                  Math.max(
+                      host.cluster().getClusterTimes().maxProtectedTimestampMicros(),
+                      region.getMaxExplicitTimestampMicros()),
                   context);
       if (wholeRow != null) {
         replaceMutations(output, wholeRow);

@@ -64,6 +64,8 @@ final class Region {
   private @Nullable RegionStore store;
 
   /** Created before the first write, when the replay is complete. Daughters share it. */
+  private long maxExplicitTimestampMicros = -1;
+
   private long skippedRowCountOffset;
 
   private Job lastFlush = Job.createEnded();
@@ -107,6 +109,7 @@ final class Region {
     }
     daughter.activeFirstLsn = activeFirstLsn;
     daughter.activeRowBytes = engine.estimateRowBytes(activeMemtable, daughter.range);
+    daughter.maxExplicitTimestampMicros = maxExplicitTimestampMicros;
     daughter.lastFlush = lastFlush;
     daughter.lastCompaction = lastCompaction;
     daughter.markOnline();
@@ -208,6 +211,18 @@ final class Region {
               range, getMemtables(), record.getFilesList(), record.getRangeTombstonesList());
     }
     return store;
+  }
+
+  /** Returns a bound on the timestamps that this host has not assigned. */
+  long getMaxExplicitTimestampMicros() {
+    if (maxExplicitTimestampMicros < 0) {
+      maxExplicitTimestampMicros = getStore().computeMaxTimestampMicros();
+    }
+    return maxExplicitTimestampMicros;
+  }
+
+  void setMaxExplicitTimestampMicros(long timestampMicros) {
+    maxExplicitTimestampMicros = timestampMicros;
   }
 
   /** Returns whether the region serves, and may start a transition. */

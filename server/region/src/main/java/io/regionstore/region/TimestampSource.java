@@ -84,6 +84,11 @@ final class TimestampSource {
     return getSequence(tableId).lastTimestampMicros;
   }
 
+  boolean isLastTimestamp(TableSchema schema, long timestampMicros) {
+    long lastMicros = getLastTimestampMicros(schema.getTableId());
+    return timestampMicros == lastMicros - getExcessMicros(schema, lastMicros);
+  }
+
   /** Takes note of a timestamp that an earlier owner assigned. */
   void advanceTo(long tableId, long timestampMicros) {
     Sequence sequence = getSequence(tableId);

@@ -4,6 +4,8 @@ import static io.regionstore.storage.memtable.Arena.NULL_ADDRESS;
 
 import io.regionstore.protocol.CompletedOperations;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.MutationCursor;
+import io.regionstore.protocol.MutationType;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.storage.LargeRowMemory;
@@ -68,6 +70,7 @@ public final class ArenaMemtable implements Memtable {
 
   private long tableId;
   private long maxChainBytes;
+  private long maxTimestampMicros;
   private int minRetentionVersion = Integer.MAX_VALUE;
 
   // Scratch state of the thread that fills the memtable.
@@ -99,6 +102,7 @@ public final class ArenaMemtable implements Memtable {
       entryValue.set(entry.getArray(), entry.getMutationsOffset(), entry.getMutationsLength());
       minRetentionVersion =
           Math.min(minRetentionVersion, RetentionVersions.getEarliest(entryValue));
+      updateMaxTimestamp(entry);
       addDelta(entryKey, canonicalizer.canonicalize(entryValue), lsn, schema);
       if (entry.getArray().length > LargeRowMemory.MAX_SMALL_ROW_BYTES) {
         clearScratchState();
@@ -135,6 +139,11 @@ public final class ArenaMemtable implements Memtable {
   /** Returns an upper bound on the bytes of the deltas of any one row. */
   public long getMaxRowBytes() {
     return maxChainBytes + MAX_UNMERGED_COUNT * MAX_UNMEASURED_BYTES;
+  }
+
+  /** Returns the highest timestamp of the cells that were ever added, or 0. */
+  public long getMaxTimestampMicros() {
+    return maxTimestampMicros;
   }
 
   public long getTableId() {
@@ -191,6 +200,16 @@ public final class ArenaMemtable implements Memtable {
     if (referenceCount <= 0) {
       throw new IllegalStateException(
           "the memtable has been released: referenceCount=" + referenceCount);
+    }
+  }
+
+  private void updateMaxTimestamp(RowEntryCursor entry) {
+    var entryMutation = new MutationCursor();
+    entryMutation.reset(entry.getArray(), entry.getMutationsOffset(), entry.getMutationsLength());
+    while (entryMutation.advance()) {
+      if (entryMutation.getType() == MutationType.SET_CELL) {
+        maxTimestampMicros = Math.max(maxTimestampMicros, entryMutation.getTimestampMicros());
+      }
     }
   }
 

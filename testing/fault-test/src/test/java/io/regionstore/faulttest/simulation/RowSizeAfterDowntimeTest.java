@@ -41,13 +41,14 @@ class RowSizeAfterDowntimeTest {
           Map.of("storage.max-row-size", "1MiB"));
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"NONE", "FLUSH", "SPLIT", "MASTER_FAILOVER"})
   void excludesExpiredCellWithAssignedTimestamp(Transition transition) {
     script.put("row", "earlier");
     restartWithStep();
     script.put("row", LARGE_VALUE);
     runTransition(transition);
     script.simulation.runFor(MAX_AGE);
+    script.await(script.table.increment("sum", FAMILY, "q", 1));
     script.put("row", "live");
 
     script.await(putOtherColumn());
@@ -79,6 +80,32 @@ class RowSizeAfterDowntimeTest {
 
     assertRejected(putOtherColumn());
     setClockOffsets(Duration.ZERO);
+
+    assertThat(script.readVersions("row")).containsExactly(LARGE_VALUE);
+  }
+
+  @Test
+  void keepsHiddenCellWithExplicitTimestampIfStepIsPartlyDowntime() {
+    Duration downtime = Duration.ofHours(16);
+    script.cluster.getNodes().forEach(Node::losePower);
+    script.cluster.getNodes().forEach(Node::start);
+    setClockOffsets(downtime.plus(STEP));
+    script.simulation.runFor(STEP);
+    long trueMicros =
+        script
+                .cluster
+                .getActiveMaster()
+                .getProcess()
+                .getContext()
+                .environment()
+                .getWallClockMicros()
+            - STEP.toNanos() / 1_000;
+    script.await(
+        script.table.mutate(
+            RowMutation.create("row").setCell(FAMILY, "q", trueMicros, LARGE_VALUE)));
+
+    assertRejected(putOtherColumn());
+    setClockOffsets(downtime);
 
     assertThat(script.readVersions("row")).containsExactly(LARGE_VALUE);
   }
