@@ -85,3 +85,12 @@ tests:
         exp_samples:
           - {labels: '{alertname="RegionstoreCertificateExpiring",instance="a"}', value: 1}
           - {labels: '{alertname="RegionstoreCredentialNotReloaded",instance="a"}', value: 1}
+  - name: an unconfirmed step raises a warning after 5 minutes
+    interval: 1m
+    input_series:
+      - {series: regionstore_clock_step_unconfirmed, values: 1x5}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing",severity="warning"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="RegionstoreClockStepUnconfirmed"}', value: 1}
