@@ -35,8 +35,17 @@ These were compared by reasoning and arithmetic, not by measurement.
 A heartbeat stays listed for 3 s, and a script asks about the next process at once. A check of `node list` would therefore allow a second coordinator
 to stop while the first is down. `node check-stop` reads the heartbeats twice, 1.5 s apart, and counts only the nodes whose sequence number has risen.
 
+## Trials
+
+Each ran once, from the tarball, with TLS and `bench fleet`. All processes and the load shared 4 CPUs of a busy machine, so the latencies say little about a real cluster.
+
+| trial | load | result |
+| --- | --- | --- |
+| A local cluster of 0.3.0 was upgraded. Under load: finalization, changes of settings, new authorities, and `cluster restart --rolling`, which took 161 s for 13 processes and outlasted the load | 5,000 rows/s for 170 s | No failed request and no violation. The slowest write took 4.2 s |
+| Three hosts of `deploy/start-host` behind a TCP forwarder. A copy of the build with an empty level 3 replaced each process through `node check-stop`, with one downgrade, one kill and the finalization | 2,000 rows/s for 270 s | No failed request and no violation. The slowest write took 4.7 s. Afterwards the old build exited with the cause in each of the five roles |
+
 ## Untried
 
 - A lease that makes concurrent checks exclusive, and a check for a whole failure domain. At 2 s a process, the checks alone take 20 minutes for 600 servers.
 - `/releases` keeps a record for each name until `node declare-lost`. A scheduler that never reuses names needs a way to declare many at once.
-- An upgrade between two real builds that both have levels. Until there are two, only simulated processes differ in their level.
+- An upgrade between two releases that differ in a real format, as a standing test.

@@ -7,7 +7,7 @@ import java.util.Arrays;
  * level that enables it. A released level never gains a feature.
  */
 public enum Feature {
-  /** The records of backup jobs and bulk loads. */
+  /** The records of backup jobs on object storage. */
   BACKUP_JOBS(2);
 
   /** The level of a cluster that release 0.3.0 or an earlier one has created. */
