@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -119,6 +120,37 @@ class ReconfigurationTest {
         .pollInterval(Duration.ofSeconds(1))
         .until(() -> execute("region list skewed").expectSuccess().contains("region-server-2"));
     assertThat(execute("settings reset master.balancer-enabled").expectSuccess()).isEmpty();
+  }
+
+  @Test
+  void resumesCompactionAfterReset() {
+    for (String commandLine :
+        List.of(
+            "settings set region.automatic-compaction=false",
+            "table create halves --family f",
+            "put halves a f:q=1",
+            "put halves z f:q=2",
+            "table flush halves",
+            "region split halves --key m")) {
+      execute(commandLine).expectSuccess();
+    }
+    Callable<Boolean> hasReferences =
+        () ->
+            execute("region list halves --format json")
+                .expectSuccess()
+                .contains("\"reference_count\":1");
+    await()
+        .pollInterval(Duration.ofSeconds(1))
+        .during(Duration.ofSeconds(5))
+        .atMost(SecureTestCluster.TIMEOUT)
+        .until(hasReferences);
+
+    execute("settings reset region.automatic-compaction").expectSuccess();
+
+    await()
+        .pollInterval(Duration.ofSeconds(1))
+        .atMost(SecureTestCluster.TIMEOUT)
+        .until(() -> !hasReferences.call());
   }
 
   @Test
