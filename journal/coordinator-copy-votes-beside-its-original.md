@@ -33,6 +33,16 @@ Two other rules were written first, and each failed in the model when the peer s
 **Cost.** A peer that fails between the check and the publication, about 50 ms, now makes the start wait, as it would have if it had failed earlier.
 An incarnation that only an absent peer has stored can supersede the member after the loss of its disk, and it then needs a restart. That took two lost disks before. Now it takes an interrupted start and one.
 
+Starts take as long as before. These are the seconds from the launch of three coordinator processes, or of one, to readiness, in three alternating runs on 4 CPUs:
+
+| start | 0.3.0 | now |
+| --- | --- | --- |
+| A new ensemble | 3.1, 2.7, 2.9 | 2.8, 2.9, 2.6 |
+| The killed leader | 1.8, 1.8, 2.0 | 1.9, 1.8, 1.8 |
+| All three, after a kill | 2.7, 3.0, 3.1 | 2.6, 2.9, 2.6 |
+| A pinned pair, without the third | 2.5, 2.4, 2.2 | 2.2, 2.2, 2.1 |
+| An empty disk | 2.5, 2.6, 2.5 | 2.4, 2.5, 2.6 |
+
 **Tests.** `DuplicateMemberTest#admitsNoProcessWhoseDirectoryCopyHasJoined`, which was the expected failure, the three tests after it, and the mutant `superseded-publication`.
 
 **Not tried.** Raft through Ratis trusts disks and identities too, so it would need the same fence.

@@ -128,7 +128,11 @@ class QuorumPinTest extends EnsembleFixture {
     ensemble.startMembers(0);
     ensemble.waitUntilAwaiting(1, "member-2");
     assertNotServing(0, 1);
+    ensemble.stopMembers(0);
+    ensemble.runUnguardedMember(0, () -> assertNotServing(0, 1));
+    assertThat(ensemble.readDiskEpochs(1).hasPin()).isTrue();
 
+    ensemble.startMembers(0);
     declareLost("member-2");
     ensemble.waitUntilAllServe();
   }
