@@ -6,6 +6,7 @@ import org.apache.jute.OutputArchive;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.persistence.TxnLog.TxnIterator;
 
 /**
  * ZooKeeper's database, which verifies its tree at every load and before it logs a proposal.
@@ -44,6 +45,9 @@ class VerifiedDatabase extends ZKDatabase {
           if (zxid < files.getDurableZxid()) {
             throw new IncompleteLogException(zxid, files.getDurableZxid());
           }
+          if (getTree().getLastAppliedZxid() < 0) {
+            expectLoggedDigest(zxid);
+          }
           getTree().finishReplay();
           long loadedId = EnsembleIdentities.getClusterId(getTree());
           if (EnsembleIdentities.areDifferentClusters(loadedId, clusterId)) {
@@ -52,6 +56,17 @@ class VerifiedDatabase extends ZKDatabase {
           }
         });
     return getDataTreeLastProcessedZxid();
+  }
+
+  /** A snapshot at the end of the log has the digest of its own tree, and the log the leader's. */
+  private void expectLoggedDigest(long zxid) throws IOException {
+    try (TxnIterator records = files.readTxnLog(zxid)) {
+      if (records.getHeader() != null
+          && records.getHeader().getZxid() == zxid
+          && records.getDigest() != null) {
+        getTree().expectDigest(records.getDigest().getTreeDigest());
+      }
+    }
   }
 
   /**

@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooDefs.OpCode;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.txn.CreateSessionTxn;
 import org.apache.zookeeper.txn.DeleteTxn;
+import org.apache.zookeeper.txn.TxnDigest;
 import org.apache.zookeeper.txn.TxnHeader;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -21,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A tree that lacks a record, in memory or on disk, replaces no data that verifies. */
 class DivergedMemberTest extends EnsembleFixture {
+  private static final int DIGEST_VERSION = 2;
   private static final String DIVERGED_REASON = "differ from the leader's";
 
   @BeforeEach
@@ -65,35 +70,36 @@ class DivergedMemberTest extends EnsembleFixture {
   }
 
   @Test
+  void replacesSnapshotThatContradictsLastLogRecord() throws IOException {
+    stopMembersWithEqualData();
+    try (var disk = new StoppedDisk(2)) {
+      disk.saveSnapshotWithoutRecord();
+    }
+
+    ensemble.startMembers(0, 1, 2);
+
+    assertRecovered("/record", 2);
+  }
+
+  @Test
   void replacesDivergedDiskOnlyWithEmptyDirectory() throws IOException {
-    ensemble.stopMembers(2);
-    removeRecordFromDisk(2);
+    restartWithDivergedDisks(Set.of(0));
     createRecord("/later");
 
-    ensemble.startMembers(2);
-
-    ensemble.waitUntilUnready(2, DIVERGED_REASON);
-    ensemble.stopMembers(0, 1);
-    ensemble.startMembers(0, 1);
+    ensemble.waitUntilUnready(0, DIVERGED_REASON);
+    ensemble.stopMembers(1, 2);
+    ensemble.startMembers(1, 2);
     assertRecordExists("/record");
-    assertThat(ensemble.hasRetiredData(2)).isFalse();
-    ensemble.stopMembers(2);
-    ensemble.wipeDisk(2);
-    ensemble.startMembers(2);
+    assertThat(ensemble.hasRetiredData(0)).isFalse();
+    ensemble.stopMembers(0);
+    ensemble.wipeDisk(0);
+    ensemble.startMembers(0);
     assertRecovered("/record");
   }
 
   @Test
   void keepsIntactDataAgainstDivergedMajority() throws IOException {
-    ensemble.stopMembers(1, 2, 0);
-    // With equal logs, member 2 is elected.
-    for (int index = 1; index < 3; index++) {
-      PathUtils.deleteDirectory(getZooKeeperDirectory(index));
-      PathUtils.copyDirectory(getZooKeeperDirectory(0), getZooKeeperDirectory(index));
-      removeRecordFromDisk(index);
-    }
-    ensemble.startMembers(0, 1, 2);
-    ensemble.waitUntilAllServe();
+    restartWithDivergedDisks(Set.of(1, 2));
     createRecord("/last");
     ensemble.waitUntilUnready(0, DIVERGED_REASON);
     ensemble.stopMembers(0);
@@ -119,15 +125,60 @@ class DivergedMemberTest extends EnsembleFixture {
     }
   }
 
-  /** Writes a snapshot with a matching digest at the end of the log, as release 0.2.0 could. */
-  private void removeRecordFromDisk(int index) throws IOException {
-    File directory = ensemble.getDirectory(index).resolve("zookeeper").toFile();
-    var files = new FileTxnSnapLog(directory, directory);
-    var tree = new DataTree();
-    var sessions = new ConcurrentHashMap<Long, Integer>();
-    long lastZxid = files.restore(tree, sessions, (_, _, _) -> {});
-    tree.processTxn(new TxnHeader(0, 0, lastZxid, 0, OpCode.delete), new DeleteTxn("/record"));
-    files.save(tree, sessions, /* syncSnap= */ true);
-    files.close();
+  /** Member 0 has the lowest server id, so it does not win the next election. */
+  private void stopMembersWithEqualData() throws IOException {
+    ensemble.stopMembers(1, 2, 0);
+    for (int index = 1; index < 3; index++) {
+      PathUtils.deleteDirectory(getZooKeeperDirectory(index));
+      PathUtils.copyDirectory(getZooKeeperDirectory(0), getZooKeeperDirectory(index));
+    }
+  }
+
+  /** Every disk verifies, because its last transaction has the digest of its own tree. */
+  private void restartWithDivergedDisks(Set<Integer> divergedIndexes) throws IOException {
+    stopMembersWithEqualData();
+    for (int index = 0; index < 3; index++) {
+      try (var disk = new StoppedDisk(index)) {
+        if (divergedIndexes.contains(index)) {
+          disk.saveSnapshotWithoutRecord();
+        }
+        disk.logTransaction();
+      }
+    }
+    ensemble.startMembers(0, 1, 2);
+  }
+
+  private final class StoppedDisk implements AutoCloseable {
+    private final DataTree tree = new DataTree();
+    private final ConcurrentHashMap<Long, Integer> sessions = new ConcurrentHashMap<>();
+    private final FileTxnSnapLog files;
+    private final long lastZxid;
+
+    StoppedDisk(int index) throws IOException {
+      File directory = ensemble.getDirectory(index).resolve("zookeeper").toFile();
+      files = new FileTxnSnapLog(directory, directory);
+      lastZxid = files.restore(tree, sessions, (_, _, _) -> {});
+    }
+
+    /** The snapshot is at the end of the log and has its own digest, as under release 0.2.0. */
+    void saveSnapshotWithoutRecord() throws IOException {
+      tree.processTxn(new TxnHeader(0, 0, lastZxid, 0, OpCode.delete), new DeleteTxn("/record"));
+      files.save(tree, sessions, /* syncSnap= */ true);
+    }
+
+    void logTransaction() throws IOException {
+      var header = new TxnHeader(1, 0, lastZxid + 1, 0, OpCode.createSession);
+      var request =
+          new Request(
+              1, 0, OpCode.createSession, header, new CreateSessionTxn(10_000), lastZxid + 1);
+      request.setTxnDigest(new TxnDigest(DIGEST_VERSION, tree.getTreeDigest()));
+      files.append(request);
+      files.commit();
+    }
+
+    @Override
+    public void close() throws IOException {
+      files.close();
+    }
   }
 }
