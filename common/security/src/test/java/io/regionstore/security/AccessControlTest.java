@@ -49,6 +49,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rights of the client "reader", with the policy in a simulated coordination store. */
 class AccessControlTest {
@@ -203,15 +205,16 @@ class AccessControlTest {
     assertThat(findDeclarationDenial()).isEqualTo(ErrorCode.PERMISSION_DENIED);
   }
 
-  @Test
-  void revocationInOnePolicyCopyOverridesOtherCopies() {
+  @ParameterizedTest
+  @ValueSource(strings = {"first:1", "second:1", "third:1"})
+  void revocationInOnePolicyCopyOverridesOtherCopies(String revokingAddress) {
     simulation.getCoordination().setAvailable(false);
     accessControl.startFetchingPolicyCopies(context.transport());
     Policy adminPolicy =
         Policies.applyChange(Policies.INITIAL, createAddition(ALL_TABLES, Right.ADMIN));
-    servePolicyCopy("first:1", adminPolicy);
-    servePolicyCopy("second:1", Policies.INITIAL);
-    servePolicyCopy("third:1", adminPolicy);
+    for (String address : List.of("first:1", "second:1", "third:1")) {
+      servePolicyCopy(address, address.equals(revokingAddress) ? Policies.INITIAL : adminPolicy);
+    }
     assertThat(findDeclarationDenial()).isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
