@@ -49,7 +49,7 @@ Each cluster ran 1 identity and then 100, for 10 s after 25 s of warm-up. The se
 | 0.3.0 | 100 | 238, 258, 246 | 106, 104, 110 | 23.3, 28.8, 20.3 | 1224, 1146, 1148 |
 | new | 100 | 251, 260, 252 | 119, 117, 134 | 25.6, 23.3, 15.6 | 121, 64, 106 |
 
-Different callers share no request, which costs the region server about 10% at this rate. A saturated gateway batches more, and would lose more. That is not measured.
+With 100 identities the region server used 12% to 22% more CPU, probably because different callers share no request. With one identity its ratio ranged from 0.97 to 1.47 on a cold JVM, which decides nothing. A saturated gateway batches more, and would lose more. That is not measured.
 
 ## Calls that reached no server
 
