@@ -106,6 +106,10 @@ final class BackupAdmin {
                     .build());
   }
 
+  int getLiveFileServerCount() {
+    return fileService.getLiveFileServerCount();
+  }
+
   FileCreator getFileCreator(SnapshotHandle handle) {
     return FileCreator.newBuilder().setCreatorId(getRestore(handle).getFileCreatorId()).build();
   }

@@ -37,7 +37,7 @@ final class BackupJobManager {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
   /** Further unfinished jobs wait, oldest first. */
-  private static final int MAX_RUN_COUNT = 8;
+  static final int MAX_RUN_COUNT = 8;
 
   private static final int MAX_UNFINISHED_JOB_COUNT = 200;
   private static final int MAX_ENDED_JOB_COUNT = 200;

@@ -46,6 +46,11 @@ final class BackupJobRun implements JobState {
   /** A job holds about 750 bytes per file, and may take a quarter of the heap. */
   private static final int HEAP_BYTES_PER_FILE = 3_000;
 
+  /**
+   * With three replicas, a file server then gets six streams, whose windows fill half its queue.
+   */
+  private static final int RESTORED_FILES_PER_FILE_SERVER = 2;
+
   /** The components that jobs call. */
   record Services(
       BackupAdmin backupAdmin,
@@ -79,7 +84,8 @@ final class BackupJobRun implements JobState {
     this.spec = spec;
     jobId = spec.getJobId();
     budget = new BackupRetryBudget(term.getLoop());
-    dispatcher = new BackupTaskDispatcher(term, services.monitor, spec, budget);
+    dispatcher =
+        new BackupTaskDispatcher(term, services.monitor, spec, budget, this::computeAttemptLimit);
     if (jobs.getJob(jobId).getTerm() != term.getNumber()) {
       budget.recordStorageContact();
     }
@@ -183,6 +189,18 @@ final class BackupJobRun implements JobState {
             failure ->
                 Futures.sleep(term.getLoop(), allowsRetry(failure) ? RETRY_DELAY : Duration.ZERO)
                     .thenCompose(_ -> failedFuture(failure)));
+  }
+
+  /** An overflow of a file server's queue would also drop the replicas of other tables' flushes. */
+  private int computeAttemptLimit() {
+    if (spec.getKind() != BackupJobSpec.Kind.RESTORE) {
+      return BackupTaskDispatcher.MAX_TASK_COUNT;
+    }
+    long restoreCount =
+        jobs.streamRunningSpecs().filter(other -> other.getKind() == spec.getKind()).count();
+    int clusterLimit =
+        RESTORED_FILES_PER_FILE_SERVER * services.backupAdmin.getLiveFileServerCount();
+    return Math.max(1, clusterLimit / Math.clamp(restoreCount, 1, BackupJobManager.MAX_RUN_COUNT));
   }
 
   private boolean allowsRetry(Throwable failure) {

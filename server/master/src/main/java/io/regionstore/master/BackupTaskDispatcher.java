@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,14 +63,21 @@ final class BackupTaskDispatcher {
   private final ServerMonitor monitor;
   private final BackupJobSpec spec;
   private final BackupRetryBudget budget;
+  private final IntSupplier attemptLimitSupplier;
   private final Deque<PendingTask> queue = new ArrayDeque<>();
   private final Map<Long, Worker> workersByServerId = new LinkedHashMap<>();
   private int attemptCount;
+  private int attemptLimit;
   private long dispatchCount;
   private boolean isRefreshScheduled;
 
   BackupTaskDispatcher(
-      MasterTerm term, ServerMonitor monitor, BackupJobSpec spec, BackupRetryBudget budget) {
+      MasterTerm term,
+      ServerMonitor monitor,
+      BackupJobSpec spec,
+      BackupRetryBudget budget,
+      IntSupplier attemptLimitSupplier) {
+    this.attemptLimitSupplier = attemptLimitSupplier;
     this.term = term;
     this.monitor = monitor;
     this.spec = spec;
@@ -92,7 +100,7 @@ final class BackupTaskDispatcher {
         queue.removeFirst().result.cancel(/* mayInterruptIfRunning= */ false);
         continue;
       }
-      Optional<Worker> worker = chooseWorker();
+      Optional<Worker> worker = attemptCount < attemptLimit ? chooseWorker() : Optional.empty();
       if (worker.isEmpty()) {
         return;
       }
@@ -111,6 +119,7 @@ final class BackupTaskDispatcher {
       }
     }
     workersByServerId.keySet().retainAll(serverIds);
+    attemptLimit = attemptLimitSupplier.getAsInt();
     isRefreshScheduled = true;
     // It also runs after the term, to cancel the queue, so that the job releases its lock.
     term.getLoop()

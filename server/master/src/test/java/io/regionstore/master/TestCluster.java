@@ -35,6 +35,8 @@ import io.regionstore.regionserver.RegionServer;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Feature;
+import io.regionstore.runtime.FeatureGate;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Service;
 import io.regionstore.runtime.Setting;
@@ -71,6 +73,9 @@ final class TestCluster {
   /** Takes the name of the master or region server that reads the policy. */
   Function<String, CompletableFuture<Void>> policyReader = _ -> Futures.completedVoid();
 
+  /** The gate of the processes that start later. */
+  FeatureGate features = new FeatureGate(Feature.SUPPORTED_LEVEL);
+
   private final Map<String, SimulatedProcess> processesByName = new TreeMap<>();
   private final Map<String, Service> servicesByName = new TreeMap<>();
   private final Map<String, SimulatedDisk> disksByName = new TreeMap<>();
@@ -99,7 +104,7 @@ final class TestCluster {
 
   void start(String name, Address address) {
     SimulatedProcess process = simulation.startProcess(name, address, settings);
-    ProcessContext context = process.getContext();
+    ProcessContext context = process.getContext().withFeatures(features);
     Service service =
         switch (name.substring(0, name.indexOf('-'))) {
           case "master" -> new Master(context);

@@ -35,6 +35,7 @@ final class RestoreFileWriter implements ClusterFiles.UploadTarget {
     final FileWriter writer;
     long receivedBytes;
     int pendingAppendCount;
+    CompletableFuture<Void> lastAppend = Futures.completedVoid();
     EventLoop.ScheduledTask idleTimer = () -> {};
 
     Upload(CreateRestoreFileRequest creation, FileWriter writer) {
@@ -119,7 +120,10 @@ final class RestoreFileWriter implements ClusterFiles.UploadTarget {
         (int) Math.min(FileChunks.MAX_LENGTH, remainingBytes));
     byte[] content = FileChunks.verifyChunk(request.getChunk()).toByteArray();
     upload.receivedBytes += content.length;
-    CompletableFuture<Void> append = upload.writer.append(content, 0, content.length);
+    // An append completes when the file servers have capacity for the next.
+    CompletableFuture<Void> append =
+        upload.lastAppend.thenCompose(_ -> upload.writer.append(content, 0, content.length));
+    upload.lastAppend = append;
     return content.length < remainingBytes
         ? append
         : append.thenCompose(_ -> upload.writer.seal()).thenRun(() -> removeUpload(upload));

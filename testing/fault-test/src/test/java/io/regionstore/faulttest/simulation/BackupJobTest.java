@@ -11,8 +11,10 @@ import io.regionstore.client.BackupJobInfo;
 import io.regionstore.client.BackupOptions;
 import io.regionstore.client.PruneResult;
 import io.regionstore.client.UndoMode;
+import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.SimulatedProcess;
 import java.io.IOException;
 import java.net.URI;
@@ -161,6 +163,37 @@ class BackupJobTest extends BackupFixture {
     assertThat(backup.copiedBytes()).isEqualTo(backup.sizeBytes());
     assertThat(script.await(admin.verifyBackups(LOCATION, DEFAULT))).hasSize(1);
     assertOnlyTables(TABLE);
+  }
+
+  @Test
+  void failoverAfterCreationOfTableCompletesRestore() {
+    uploadBackup();
+    NetworkRule openings = script.countRequests(ClusterMethods.OPEN_REGIONS);
+    CompletableFuture<BackupInfo> restore = admin.restoreBackup(LOCATION, RESTORED, DEFAULT);
+    script.simulation.runUntil(() -> openings.getMatchCount() > 0, Duration.ofMinutes(1));
+
+    script.cluster.getActiveMaster().getProcess().kill();
+
+    awaitSlowOperation(restore);
+    assertOnlyTables(TABLE, RESTORED);
+    assertThat(script.scanValues(RESTORED)).isEqualTo(expectedValues);
+  }
+
+  @Test
+  void restoreWritesAtMostTwoFilesPerFileServer() {
+    script.cluster.resizeRegionServers(4);
+    for (int index = 0; index < 12; index++) {
+      script.splitAt("e" + index);
+      script.put("e" + index, expectedValues.getFirst());
+      script.await(admin.flushTable(TABLE));
+    }
+    uploadBackup();
+
+    var _ = admin.restoreBackup(LOCATION, RESTORED, SLOW.withParallelism(4));
+    script.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(objectStore.drainReadFiles())
+        .hasSize(2 * script.cluster.getNodes(Node.Role.FILE_SERVER).size());
   }
 
   @Test
