@@ -19,7 +19,8 @@ final class TimestampField {
   private static final Pattern NUMBER = Pattern.compile("-?[0-9]{1,30}(\\.[0-9]{1,30})?");
   private static final int MAX_QUOTED_LENGTH = 64;
 
-  /** The year 10000. A present time in too fine a unit exceeds it, and would never expire. */
+  // The years 1980 and 10000. A present time in the wrong unit is not between them.
+  private static final BigDecimal START_MICROS = BigDecimal.valueOf(315_532_800_000_000L);
   private static final BigDecimal END_MICROS = BigDecimal.valueOf(253_402_300_800_000_000L);
 
   private final RecordField field;
@@ -49,9 +50,8 @@ final class TimestampField {
           value,
           "is neither a number nor an ISO 8601 time with an offset, such as 2027-01-06T08:00:00Z");
     }
-    if (micros.signum() < 0 || micros.compareTo(END_MICROS) >= 0) {
-      throw createError(
-          value, "is outside the years 1970 to 9999. Check " + SinkConfig.TIMESTAMP_UNIT);
+    if (!isInValidYears(micros)) {
+      throw createError(value, "is outside the years 1980 to 9999" + suggestUnit(value.toString()));
     }
     return micros.longValue();
   }
@@ -69,6 +69,24 @@ final class TimestampField {
           value, "has no unit. Set %s to s, ms, us or ns".formatted(SinkConfig.TIMESTAMP_UNIT));
     }
     return new BigDecimal(text).movePointRight(microsExponent);
+  }
+
+  private static boolean isInValidYears(BigDecimal micros) {
+    return micros.compareTo(START_MICROS) >= 0 && micros.compareTo(END_MICROS) < 0;
+  }
+
+  /** Returns a sentence that names the unit in which {@code text} is a valid time, or "". */
+  private static String suggestUnit(String text) {
+    return MICROS_EXPONENTS_BY_UNIT.entrySet().stream()
+        .filter(
+            unit ->
+                NUMBER.matcher(text).matches()
+                    && isInValidYears(new BigDecimal(text).movePointRight(unit.getValue())))
+        .map(
+            unit ->
+                ". %s should probably be %s".formatted(SinkConfig.TIMESTAMP_UNIT, unit.getKey()))
+        .findAny()
+        .orElse("");
   }
 
   private static BigDecimal convertInstant(Instant instant) {

@@ -90,9 +90,9 @@ class RecordMapperTest {
       textBlock =
           """
       '' | 1799222400            | Set regionstore.timestamp.unit
-      s  | 1799222400250         | outside the years 1970 to 9999
-      s  | -1                    | outside the years 1970 to 9999
-      s  | 1e300                 | outside the years 1970 to 9999
+      s  | 1799222400250         | unit should probably be ms
+      ms | 1799222400            | unit should probably be s
+      s  | 1e300                 | outside the years 1980 to 9999
       s  | "2027-01-06T08:00:00" | with an offset
       s  | true                  | is neither a number
       """)
@@ -139,15 +139,16 @@ class RecordMapperTest {
             .field("time", Timestamp.SCHEMA)
             .field("rpm", SchemaBuilder.int32().optional().defaultValue(0).build())
             .build();
-    Struct value = new Struct(schema).put("time", Timestamp.toLogical(Timestamp.SCHEMA, 5));
+    Struct value =
+        new Struct(schema).put("time", Timestamp.toLogical(Timestamp.SCHEMA, 1_799_222_400_000L));
     var record = new SinkRecord("topic", 0, null, null, schema, value, 0);
 
     assertThat(new RecordField("rpm").findValue(record).value()).isNull();
     assertThat(
             new TimestampField(createConfig(Map.of(SinkConfig.TIMESTAMP_FIELD, "time")))
                 .extractMicros(record))
-        .isEqualTo(5000);
-    assertThat(encodeValue(schema, value)).isEqualTo("{\"time\":5,\"rpm\":null}");
+        .isEqualTo(1_799_222_400_000_000L);
+    assertThat(encodeValue(schema, value)).isEqualTo("{\"time\":1799222400000,\"rpm\":null}");
   }
 
   private static String encodeValue(Schema schema, Object value) {

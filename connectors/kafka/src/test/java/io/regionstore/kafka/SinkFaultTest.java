@@ -82,10 +82,9 @@ class SinkFaultTest {
 
         produceUntilSplit(producer, client);
         String serverName = client.getAdmin().listRegions(NAME).getFirst().serverName();
-        assertThat(
-                cluster.signalProcess(
-                    serverName.replaceFirst("^(region-server-\\d+).*", "$1"), Signal.KILL))
-            .isTrue();
+        // Like a split by size, this one may commit or roll back.
+        var _ = client.getAsyncAdmin().splitRegion(NAME, Readings.formatVehicle(1).getBytes(UTF_8));
+        assertThat(cluster.signalProcess(serverName, Signal.KILL)).isTrue();
         produceUntilSplit(producer, client);
         awaitCommits(kafka);
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.regionstore.client.RegionStoreClient;
-import io.regionstore.client.Retention;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.launcher.ClusterOptions;
 import io.regionstore.launcher.LocalCluster;
@@ -35,7 +34,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SinkTaskTest {
   private static final String NAME = "readings";
   private static final TopicPartition PARTITION = new TopicPartition(NAME, 0);
-  private static final long NOW_MILLIS = System.currentTimeMillis();
+  private static final long TIME_MILLIS = 1_799_222_400_000L;
 
   private static LocalCluster cluster;
   private static RegionStoreClient client;
@@ -59,8 +58,7 @@ class SinkTaskTest {
     client
         .getAdmin()
         .createTable(
-            TableDefinition.create(NAME)
-                .withFamily(Readings.FAMILY, Retention.keepFor(Duration.ofDays(100))));
+            TableDefinition.create(NAME).withFamily(Readings.FAMILY).withMillisecondTimestamps());
   }
 
   @AfterAll
@@ -83,9 +81,9 @@ class SinkTaskTest {
       var revokedPartition = new TopicPartition(NAME, 1);
       task.put(
           List.of(
-              createRecord(revokedPartition, 3, "revoked", NOW_MILLIS, 1),
-              createRecord(PARTITION, 7, "outage", NOW_MILLIS, 1),
-              createRecord(PARTITION, 8, "outage", NOW_MILLIS, 2)));
+              createRecord(revokedPartition, 3, "revoked", TIME_MILLIS, 1),
+              createRecord(PARTITION, 7, "outage", TIME_MILLIS, 1),
+              createRecord(PARTITION, 8, "outage", TIME_MILLIS, 2)));
       task.close(List.of(revokedPartition));
 
       assertThat(pausedPartitions).containsExactly(PARTITION);
@@ -94,7 +92,7 @@ class SinkTaskTest {
       cluster.start(new ClusterOptions());
     }
     // This one is acknowledged before its failed predecessors are resent.
-    task.put(List.of(createRecord(PARTITION, 9, "outage", NOW_MILLIS, 3)));
+    task.put(List.of(createRecord(PARTITION, 9, "outage", TIME_MILLIS, 3)));
 
     await()
         .pollInSameThread()
@@ -104,7 +102,7 @@ class SinkTaskTest {
               assertThat(pausedPartitions).isEmpty();
             });
     assertThat(getCommittableOffset(10)).isEqualTo(10);
-    assertThat(client.getTable(NAME).get("outage#" + NOW_MILLIS).orElseThrow().getCells())
+    assertThat(client.getTable(NAME).get("outage#" + TIME_MILLIS).orElseThrow().getCells())
         .singleElement()
         .satisfies(cell -> assertThat(cell.getValueAsString()).isEqualTo("3"));
   }
@@ -114,8 +112,8 @@ class SinkTaskTest {
     startTask();
     assertTaskFails(
         List.of(
-            createRecord(PARTITION, 0, "valid", NOW_MILLIS, 1),
-            createRecord(PARTITION, 1, "seconds", NOW_MILLIS / 1000, 1)),
+            createRecord(PARTITION, 0, "valid", TIME_MILLIS, 1),
+            createRecord(PARTITION, 1, "fraction", TIME_MILLIS + 0.5, 1)),
         "invalid record at offset 1 of readings-0");
     assertThat(getCommittableOffset(2)).isEqualTo(1);
   }
@@ -126,7 +124,7 @@ class SinkTaskTest {
     properties.put(property, "missing");
     startTask();
     assertTaskFails(
-        List.of(createRecord(PARTITION, 0, "van-1", NOW_MILLIS, 1)), "cannot write to the table");
+        List.of(createRecord(PARTITION, 0, "van-1", TIME_MILLIS, 1)), "cannot write to the table");
     assertThat(getCommittableOffset(1)).isZero();
   }
 
@@ -180,7 +178,7 @@ class SinkTaskTest {
 
   /** The record's topic is renamed, as by a routing transformation. */
   private static SinkRecord createRecord(
-      TopicPartition partition, long offset, String vehicle, long timeMillis, int rpm) {
+      TopicPartition partition, long offset, String vehicle, Number timeMillis, int rpm) {
     Object value = Map.of("vehicle", vehicle, "time", timeMillis, "rpm", rpm);
     return new SinkRecord(partition.topic(), partition.partition(), null, null, null, value, offset)
         .newRecord("renamed", 0, null, null, null, value, null);

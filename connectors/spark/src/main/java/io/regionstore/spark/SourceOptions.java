@@ -1,0 +1,56 @@
+package io.regionstore.spark;
+
+import io.regionstore.client.ClientOptions;
+import io.regionstore.client.RegionStoreClient;
+import io.regionstore.rpc.Credential;
+import java.io.Serializable;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+import org.jspecify.annotations.Nullable;
+
+/** The options of one read or write. */
+record SourceOptions(
+    String seeds,
+    String tableName,
+    @Nullable String credentialDirectory,
+    @Nullable String family,
+    boolean hasCellLayout)
+    implements Serializable {
+  /** The client's maximum, because a failed task repeats its whole partition. */
+  private static final Duration OPERATION_TIMEOUT = Duration.ofMinutes(2);
+
+  static SourceOptions parseOptions(CaseInsensitiveStringMap properties) {
+    String layout = properties.getOrDefault("layout", "columns");
+    if (!layout.equals("columns") && !layout.equals("cells")) {
+      throw new IllegalArgumentException(
+          "the option layout is '%s', expected columns or cells".formatted(layout));
+    }
+    return new SourceOptions(
+        getRequiredOption(properties, "seeds"),
+        getRequiredOption(properties, "table"),
+        properties.get("credential"),
+        properties.get("family"),
+        layout.equals("cells"));
+  }
+
+  RegionStoreClient createClient() {
+    return RegionStoreClient.connect(
+        ClientOptions.forSeeds(seeds)
+            .withOperationTimeout(OPERATION_TIMEOUT)
+            .withCredential(
+                credentialDirectory == null
+                    ? null
+                    : Credential.load(Path.of(credentialDirectory))));
+  }
+
+  private static String getRequiredOption(CaseInsensitiveStringMap properties, String name) {
+    String value = properties.get(name);
+    if (value == null) {
+      throw new IllegalArgumentException(
+          "the option %s is missing. Pass it, or set spark.datasource.regionstore.%s"
+              .formatted(name, name));
+    }
+    return value;
+  }
+}

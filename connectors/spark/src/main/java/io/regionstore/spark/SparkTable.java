@@ -1,0 +1,57 @@
+package io.regionstore.spark;
+
+import java.util.Set;
+import org.apache.spark.sql.connector.catalog.SupportsRead;
+import org.apache.spark.sql.connector.catalog.SupportsWrite;
+import org.apache.spark.sql.connector.catalog.TableCapability;
+import org.apache.spark.sql.connector.read.ScanBuilder;
+import org.apache.spark.sql.connector.write.LogicalWriteInfo;
+import org.apache.spark.sql.connector.write.Write;
+import org.apache.spark.sql.connector.write.WriteBuilder;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+
+/** A table as Spark sees it through one schema. */
+final class SparkTable implements SupportsRead, SupportsWrite {
+  private final SourceOptions options;
+  private final StructType schema;
+  private final Layout layout;
+
+  SparkTable(SourceOptions options, StructType schema, Layout layout) {
+    this.options = options;
+    this.schema = schema;
+    this.layout = layout;
+  }
+
+  @Override
+  public String name() {
+    return options.tableName();
+  }
+
+  @Override
+  @SuppressWarnings("deprecation") // Spark derives columns() from it, with the fields' metadata.
+  public StructType schema() {
+    return schema;
+  }
+
+  @Override
+  public Set<TableCapability> capabilities() {
+    return Set.of(TableCapability.BATCH_READ, TableCapability.BATCH_WRITE);
+  }
+
+  @Override
+  public ScanBuilder newScanBuilder(CaseInsensitiveStringMap scanOptions) {
+    return new TableScanBuilder(options, schema, layout);
+  }
+
+  @Override
+  public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
+    return new WriteBuilder() {
+      @Override
+      public Write build() {
+        return new TableWrite(
+            options, layout, Schemas.requireColumn(schema, Schemas.KEY, Schemas.BYTE_TYPES));
+      }
+    };
+  }
+}

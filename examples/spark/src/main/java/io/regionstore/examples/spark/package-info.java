@@ -1,0 +1,5 @@
+/** Example jobs for the Spark data source. See docs/spark.md. */
+@NullMarked
+package io.regionstore.examples.spark;
+
+import org.jspecify.annotations.NullMarked;
