@@ -1,5 +1,7 @@
 # Backup and restore
 
+This is the first design, in which the client moves all bytes. [Backups as cluster jobs](backup-jobs.md) extends it.
+
 ## Problem
 
 The only backup was `export`, and the only restore `import`. Both handle every row as text, and an import passes each through the log, a flush and compactions:
