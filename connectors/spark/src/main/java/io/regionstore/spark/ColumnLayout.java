@@ -70,8 +70,9 @@ final class ColumnLayout implements Layout {
       StructType readSchema, Set<String> nonNullNames, Predicate<Selection> hasLargeValues) {
     Selection selection = timestamp == null ? Selection.NEWEST : Selection.NEWEST.withAllVersions();
     Set<ColumnId> readColumns = createCodecs(readSchema).keySet();
-    if (Arrays.stream(readSchema.fieldNames())
-        .anyMatch(name -> columnsByName.containsKey(name) && nonNullNames.contains(name))) {
+    if (!rejectsOtherColumns(readColumns)
+        && Arrays.stream(readSchema.fieldNames())
+            .anyMatch(name -> columnsByName.containsKey(name) && nonNullNames.contains(name))) {
       return addColumns(selection, readColumns);
     }
     // A row with cells only in unused columns still exists, with nulls.
@@ -92,9 +93,12 @@ final class ColumnLayout implements Layout {
   @Override
   public Function<Row, Iterator<InternalRow>> createDecoder(StructType readSchema) {
     Map<ColumnId, FieldCodec> codecs = createCodecs(readSchema);
-    boolean rejectsOtherColumns = isInferred && codecs.size() == codecsByColumn.size();
+
     return new ColumnDecoder(
-            readSchema, codecs, /* groupsByTimestamp= */ timestamp != null, rejectsOtherColumns)
+            readSchema,
+            codecs,
+            /* groupsByTimestamp= */ timestamp != null,
+            rejectsOtherColumns(codecs.keySet()))
         ::startRow;
   }
 
@@ -109,6 +113,11 @@ final class ColumnLayout implements Layout {
                     column.family(), column.qualifier(), timestampMicros, codec.encodeValue(row)));
           }
         });
+  }
+
+  /** A query of all columns must not silently omit one that the inferred schema lacks. */
+  private boolean rejectsOtherColumns(Set<ColumnId> readColumns) {
+    return isInferred && readColumns.size() == codecsByColumn.size();
   }
 
   private Map<ColumnId, FieldCodec> createCodecs(StructType readSchema) {

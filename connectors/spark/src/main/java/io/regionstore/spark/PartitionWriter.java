@@ -30,6 +30,7 @@ final class PartitionWriter implements DataWriter<InternalRow> {
   private final Layout layout;
   private final FieldCodec keyCodec;
   private final long defaultTimestampMicros;
+  private final boolean allowsAnyTimestamp;
   private final RegionStoreClient client;
   private final BulkWriter writer;
   private byte[] key = {};
@@ -41,6 +42,7 @@ final class PartitionWriter implements DataWriter<InternalRow> {
     this.layout = layout;
     this.keyCodec = keyCodec;
     this.defaultTimestampMicros = defaultTimestampMicros;
+    allowsAnyTimestamp = options.allowsAnyTimestamp();
     client = options.createClient();
     writer =
         client
@@ -86,8 +88,7 @@ final class PartitionWriter implements DataWriter<InternalRow> {
   private void addCell(Cell cell) {
     if (mutation == null) {
       mutation = RowMutation.create(key);
-      if (layout instanceof CellLayout) {
-        // This layout copies stored cells, whose timestamps need not be times.
+      if (allowsAnyTimestamp) {
         mutation.allowAnyTimestamp();
       }
     }

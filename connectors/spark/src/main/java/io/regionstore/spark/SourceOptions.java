@@ -15,7 +15,8 @@ record SourceOptions(
     String tableName,
     @Nullable String credentialDirectory,
     @Nullable String family,
-    boolean hasCellLayout)
+    boolean hasCellLayout,
+    boolean allowsAnyTimestamp)
     implements Serializable {
   /** The client's maximum, because a failed task repeats its whole partition. */
   private static final Duration OPERATION_TIMEOUT = Duration.ofMinutes(2);
@@ -31,7 +32,8 @@ record SourceOptions(
         getRequiredOption(properties, "table"),
         properties.get("credential"),
         properties.get("family"),
-        layout.equals("cells"));
+        layout.equals("cells"),
+        properties.getBoolean("allowAnyTimestamp", false));
   }
 
   RegionStoreClient createClient() {

@@ -1,5 +1,6 @@
 package io.regionstore.spark;
 
+import java.util.Arrays;
 import java.util.Set;
 import org.apache.spark.sql.connector.catalog.SupportsRead;
 import org.apache.spark.sql.connector.catalog.SupportsWrite;
@@ -8,6 +9,7 @@ import org.apache.spark.sql.connector.read.ScanBuilder;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
 import org.apache.spark.sql.connector.write.Write;
 import org.apache.spark.sql.connector.write.WriteBuilder;
+import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
@@ -19,7 +21,14 @@ final class SparkTable implements SupportsRead, SupportsWrite {
 
   SparkTable(SourceOptions options, StructType schema, Layout layout) {
     this.options = options;
-    this.schema = schema;
+    // Any cell may be absent, and Spark would read the null of a non-nullable field as 0.
+    this.schema =
+        new StructType(
+            Arrays.stream(schema.fields())
+                .map(
+                    field ->
+                        new StructField(field.name(), field.dataType(), true, field.metadata()))
+                .toArray(StructField[]::new));
     this.layout = layout;
   }
 

@@ -221,6 +221,26 @@ class DataSourceTest extends SparkFixture {
   }
 
   @Test
+  void readsAbsentCellAsNullInNonNullableField() {
+    Dataset<Row> rows =
+        createReader(SPARSE_TABLE).schema("key STRING, speed INT NOT NULL, driver STRING").load();
+    assertThat(formatRows(rows.selectExpr("min(speed)", "count(speed)"))).containsExactly("[10,2]");
+  }
+
+  @Test
+  void writesImplausibleTimestampOnlyWithOption() {
+    Table table = createTable("future");
+    Dataset<Row> cells =
+        spark.sql(
+            "SELECT 'k' key, 'data' family, 'q' qualifier, timestamp(1799222400000) timestamp, 'v' value");
+    var writer = createWriter(cells, "future").option("layout", "cells");
+    assertThatThrownBy(writer::save).hasMessageContaining("nanoseconds");
+
+    writer.option("allowAnyTimestamp", true).save();
+    assertThat(table.get("k")).isPresent();
+  }
+
+  @Test
   void prunesCellLayout() {
     Dataset<Row> cells = createReader(SPARSE_TABLE).option("layout", "cells").load();
     assertThat(
@@ -242,6 +262,8 @@ class DataSourceTest extends SparkFixture {
 
     assertThat(rows.columns()).containsExactly("key", "timestamp", "data:timestamp", "speed");
     assertThat(formatRows(rows.select("speed"))).containsExactly("[1]", "[null]");
+    table.put("b", FAMILY, "speed", "4");
+    assertThatThrownBy(rows.where("speed = 4")::collectAsList).hasMessageContaining("'data:rare'");
     assertThatThrownBy(rows::collectAsList)
         .hasMessageContaining("'data:rare', which the inferred schema lacks");
   }
