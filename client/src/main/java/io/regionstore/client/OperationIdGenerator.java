@@ -18,28 +18,43 @@ final class OperationIdGenerator {
   /** The lead over the cluster's uptime at which the ids restart from it, under a new client id. */
   private static final long MAX_LEAD_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** Half of the lowest {@code storage.receipt-retention}, the lead at which regions reject ids. */
+  private static final long MAX_OBSERVATION_AGE_NANOS = Duration.ofMinutes(2).toNanos();
+
   private final EventLoop loop;
   private final RandomGenerator random;
   private final CompletionTracker completionTracker = new CompletionTracker();
   private long clientId = RowEntryCursor.NO_CLIENT_ID;
   private long uptimeOffsetNanos;
+  private long lastObservationNanos;
   private long lastTimeNanos;
 
   OperationIdGenerator(EventLoop loop, RandomGenerator random) {
     this.loop = loop;
     this.random = random;
+    lastObservationNanos = loop.getMonotonicNanos();
   }
 
   /** Adopts the cluster's uptime in a response. A server that does not know it sends 0. */
   void observeUptime(long uptimeMicros) {
+    lastObservationNanos = loop.getMonotonicNanos();
     if (uptimeMicros > 0) {
       long uptimeNanos = TimeUnit.MICROSECONDS.toNanos(uptimeMicros);
-      uptimeOffsetNanos = uptimeNanos - loop.getMonotonicNanos();
+      uptimeOffsetNanos = uptimeNanos - lastObservationNanos;
       if (lastTimeNanos - uptimeNanos > MAX_LEAD_NANOS) {
         clientId = RowEntryCursor.NO_CLIENT_ID;
         lastTimeNanos = 0;
       }
     }
+  }
+
+  /**
+   * Returns whether a write that starts at {@code startNanos} needs a lookup first. The uptime may
+   * have stopped in a power loss. Regions would then reject the id, which makes the outcome unknown
+   * if a response is lost.
+   */
+  boolean isUptimeOutdated(long startNanos) {
+    return startNanos - lastObservationNanos > MAX_OBSERVATION_AGE_NANOS;
   }
 
   /** Returns a new id whose time is above {@code discardedTimeNanos}. */

@@ -98,7 +98,9 @@ final class TableRouter {
           ErrorCode.UNAVAILABLE,
           "the row's region is unavailable, and other writes need the memory of this one: "
               + Objects.requireNonNullElse(operation.retryCause, "no owner of the key is known"));
-    } else if (schema == null || owner == null) {
+    } else if (schema == null
+        || owner == null
+        || (operation.isWrite() && context.operationIds.isUptimeOutdated(operation.startNanos))) {
       locator.awaitLookup(operation);
     } else if (operation.attemptSchema != null
         && operation.attemptSchema.getTableId() != schema.getTableId()

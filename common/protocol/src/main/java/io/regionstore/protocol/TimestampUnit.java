@@ -45,6 +45,11 @@ public enum TimestampUnit {
         && Long.bitCount(timestamp) > 1;
   }
 
+  /** Returns whether {@code timestampMicros} is after the year 2099. */
+  public static boolean followsProbableYears(long timestampMicros) {
+    return timestampMicros >= PROBABLE_END_SECONDS * MICROSECONDS.unitsPerSecond;
+  }
+
   /** Returns the probable unit of {@code timestamp}, if it has one and that is not this unit. */
   public Optional<TimestampUnit> findOtherProbableUnit(long timestamp) {
     for (TimestampUnit unit : UNITS) {

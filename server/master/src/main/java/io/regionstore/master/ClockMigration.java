@@ -3,6 +3,7 @@ package io.regionstore.master;
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.RetiredRules;
 import io.regionstore.protocol.TableSchema;
+import io.regionstore.runtime.StoreException;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -51,6 +52,16 @@ final class ClockMigration {
         edit.putRow(MetadataRows.of(snapshot.toBuilder().setSchema(schema).build()));
       }
     }
+  }
+
+  /** Throws {@code INVALID_ARGUMENT} if the final times depend on an unconfirmed step back. */
+  static TableSchema finalizeBackupSchema(TableSchema schema, ClusterTimes times) {
+    TableSchema result = finalizeRuleChanges(schema, /* jumpMicros= */ 0, times.nowMicros());
+    StoreException.checkArgument(
+        result.equals(finalizeRuleChanges(schema, /* jumpMicros= */ 0, times.latestMicros())),
+        "the backup is not restored, because cluster time has stepped back to before a change of its retention rules: "
+            + ClusterTimes.CONFIRMATION_ADVICE);
+    return result;
   }
 
   static boolean hasProvisionalTime(TableSchema schema) {

@@ -54,6 +54,11 @@ final class ClusterClock {
     SYNCHRONIZED
   }
 
+  /**
+   * The change of cluster time from the stored time to {@code endMicros}, less the running time.
+   */
+  private record Downtime(long sizeMicros, long endMicros) {}
+
   private final MasterTerm term;
   private final MetadataStore store;
   private final ClockVoters voters;
@@ -75,6 +80,9 @@ final class ClusterClock {
 
   /** The offset after the last recorded step. Small changes add up against it. */
   private long recordedOffsetMicros;
+
+  /** The downtime before this term, while it is the last step and no boot clock has measured it. */
+  private Optional<Downtime> unmeasuredDowntime = Optional.empty();
 
   private long lastVoteMicros;
   private long lastSequence;
@@ -181,11 +189,11 @@ final class ClusterClock {
 
   /** Returns the schema of a backup with final times. See {@link ClockMigration}. */
   TableSchema importSchema(TableSchema schema) {
-    long maxTimeMicros =
+    return ClockMigration.finalizeBackupSchema(
+        schema,
         ClockMigration.hasProvisionalTime(schema)
-            ? getSynchronizedTimes().nowMicros()
-            : Long.MAX_VALUE;
-    return ClockMigration.finalizeRuleChanges(schema, /* jumpMicros= */ 0, maxTimeMicros);
+            ? getSynchronizedTimes()
+            : ClusterTimes.createWithoutSteps(Long.MAX_VALUE));
   }
 
   /** Throws {@code UNAVAILABLE} unless {@link #isAvailable}. */
@@ -332,7 +340,7 @@ final class ClusterClock {
       recordedOffsetMicros +=
           Math.clamp(offsetMicros - recordedOffsetMicros, -maxDriftMicros, maxDriftMicros);
     }
-    boolean hasChanged = hasStepped || isSynchronized() != wasSynchronized;
+    boolean hasChanged = applyLateProof() || hasStepped || isSynchronized() != wasSynchronized;
     storeTimeIfDue(hasChanged);
     if (isSynchronized()) {
       availability.complete(null);
@@ -350,25 +358,52 @@ final class ClusterClock {
 
   /** Evaluates the whole change since the stored time again, until the term is synchronized. */
   private void recordDowntime() {
-    long nowMicros = getMonotonicMicros() + offsetMicros;
     long changeMicros = offsetMicros - initialOffsetMicros;
-    Optional<ClockBounds> proof =
-        voters
-            .getBootClocks()
-            .measureDowntime(initialState.getBootClocksList(), startMonotonicMicros);
+    Optional<ClockBounds> proof = measureDowntime();
     provedDowntimeMicros = proof.map(bounds -> bounds.clampOffset(changeMicros)).orElse(0L);
     if (!isSynchronized()) {
       // A lower bound that lacks part of the downtime is no step back.
       provedDowntimeMicros = Math.clamp(changeMicros, 0, provedDowntimeMicros);
     }
     recordedOffsetMicros = offsetMicros;
+    var downtime = new Downtime(changeMicros, getMonotonicMicros() + offsetMicros);
+    unmeasuredDowntime = proof.isPresent() ? Optional.empty() : Optional.of(downtime);
+    recordUnprovedPart(downtime, provedDowntimeMicros);
+  }
+
+  /**
+   * Returns true if a host that started after the majority has now measured the downtime. The
+   * uptime does not advance, because that would expire the ids of running operations.
+   */
+  private boolean applyLateProof() {
+    if (unmeasuredDowntime.isEmpty() || !isAvailable() || computeTimes().isConfirmed()) {
+      return false;
+    }
+    Downtime downtime = unmeasuredDowntime.get();
+    Optional<ClockBounds> proof = measureDowntime();
+    if (proof.isPresent()) {
+      unmeasuredDowntime = Optional.empty();
+      recordUnprovedPart(downtime, proof.get().clampOffset(downtime.sizeMicros()));
+    }
+    return proof.isPresent();
+  }
+
+  private Optional<ClockBounds> measureDowntime() {
+    return voters
+        .getBootClocks()
+        .measureDowntime(initialState.getBootClocksList(), startMonotonicMicros);
+  }
+
+  /** Replaces the steps of this term by {@code downtime} without {@code provedMicros}. */
+  private void recordUnprovedPart(Downtime downtime, long provedMicros) {
+    long nowMicros = downtime.endMicros();
     previousOffsets = new PreviousClockOffsets(initialState.getOffsets(), getStepDelayMicros());
     // 0.1.0 stored no time, so any earlier time may be the correct one.
-    long stepMicros = hasTablesWithoutTime ? nowMicros : changeMicros - provedDowntimeMicros;
+    long stepMicros = hasTablesWithoutTime ? nowMicros : downtime.sizeMicros() - provedMicros;
     if (!ClusterTimes.isStep(stepMicros)) {
       return;
     }
-    if (stepMicros < 0 && proof.isPresent() && isSynchronized()) {
+    if (stepMicros < 0 && unmeasuredDowntime.isEmpty() && isSynchronized()) {
       previousOffsets.recordJump(stepMicros, nowMicros);
     } else {
       previousOffsets.recordDowntime(stepMicros, nowMicros);
@@ -379,11 +414,12 @@ final class ClusterClock {
     long nowMicros = getMonotonicMicros() + offsetMicros;
     long stepMicros = offsetMicros - recordedOffsetMicros;
     recordedOffsetMicros = offsetMicros;
+    unmeasuredDowntime = Optional.empty();
     LOGGER.warn("Cluster time has stepped by {} ms", stepMicros / 1_000);
     // One hardware clock sets both clocks after a suspend, so their agreement proves nothing.
     long suspendMicros = suspendDetector.consumeSuspendMicros(stepMicros);
     if (suspendMicros != 0) {
-      previousOffsets.recordDowntime(suspendMicros, nowMicros);
+      previousOffsets.recordSuspend(suspendMicros, nowMicros);
     }
     if (stepMicros != suspendMicros) {
       previousOffsets.recordJump(stepMicros - suspendMicros, nowMicros);

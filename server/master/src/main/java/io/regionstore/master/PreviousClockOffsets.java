@@ -92,6 +92,17 @@ final class PreviousClockOffsets {
     }
     // Clocks that are behind have measured the downtime too, unless it outlasts every clock error.
     boolean advancesLaterTimes = sizeMicros <= stepDelayMicros || sizeMicros < -latestLagMicros / 2;
+    recordElapsedTime(sizeMicros, nowMicros, advancesLaterTimes);
+  }
+
+  /**
+   * Records a step to {@code nowMicros} that a boot clock has measured, and so is no correction.
+   */
+  void recordSuspend(long sizeMicros, long nowMicros) {
+    recordElapsedTime(sizeMicros, nowMicros, /* advancesLaterTimes= */ true);
+  }
+
+  private void recordElapsedTime(long sizeMicros, long nowMicros, boolean advancesLaterTimes) {
     offsets.stream()
         .filter(offset -> offset.getLagMicros() >= 0 || !advancesLaterTimes)
         .forEach(offset -> offset.setLagMicros(offset.getLagMicros() + sizeMicros));

@@ -292,14 +292,14 @@ final class MutationResolver {
 
   /**
    * Returns the cells to store, including those that only an unconfirmed step has expired. Throws
-   * {@code UNAVAILABLE} if {@code columnMutations} would reveal one of those by lowering its
-   * version index: it can then be neither kept nor erased.
+   * {@code UNAVAILABLE} if {@code columnMutations} would reveal a cell that may have expired, by
+   * lowering its version index: it can then be neither kept nor erased.
    */
   private static byte[] applyToColumns(
       byte[] oldCells, byte[] columnMutations, TableSchema schema, ClusterTimes times) {
     byte[] visibleCells =
-        RowMerger.applyMutations(oldCells, columnMutations, schema, times.nowMicros());
-    if (!times.mayHideCells() || !Retention.hasAgeLimit(schema)) {
+        RowMerger.applyMutations(oldCells, columnMutations, schema, times.latestMicros());
+    if (times.isConfirmed() || !Retention.hasAgeLimit(schema)) {
       return visibleCells;
     }
     byte[] storedCells =

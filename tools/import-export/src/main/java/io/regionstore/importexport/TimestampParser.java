@@ -28,6 +28,7 @@ final class TimestampParser {
   /** The years 2001 to 2286. In any other unit, such a number is no plausible time. */
   private static final Pattern UNAMBIGUOUS_MICROS = Pattern.compile("[1-9][0-9]{15}");
 
+  private static final int MAX_YEAR = 9999;
   private static final Pattern NON_LETTERS = Pattern.compile("\\P{Alpha}+");
   private static final DateTimeFormatter ZONE_ABBREVIATION =
       DateTimeFormatter.ofPattern("z", Locale.ENGLISH);
@@ -87,7 +88,17 @@ final class TimestampParser {
           "%s. Give --timestamp-unit %s, or --allow-any-timestamp"
               .formatted(probableUnit.describeMismatch(integerPart, unit), probableUnit));
     }
-    return unit.convertToMicros(number);
+    long micros = unit.convertToMicros(number);
+    // Microseconds are stored as they are, so they can be a deliberate constant.
+    if (unit != TimestampUnit.MICROSECONDS
+        && TimestampUnit.followsProbableYears(micros)
+        && !options.allowsAnyTimestamp()) {
+      throw createError(
+          text,
+          "is %s with --timestamp-unit %s, so its cells would hide every later write. Give a --timestamp-format such as yyyyMMddHHmmss, or --allow-any-timestamp"
+              .formatted(Instant.EPOCH.plus(micros, ChronoUnit.MICROS), unit));
+    }
+    return micros;
   }
 
   private long parseDateTime(String text) {
@@ -100,6 +111,12 @@ final class TimestampParser {
     Instant instant = localTime.toInstant(offset);
     if (instant.isBefore(Instant.EPOCH)) {
       throw createError(text, "is before 1970");
+    }
+    if (localTime.getYear() > MAX_YEAR && !options.allowsAnyTimestamp()) {
+      throw createError(
+          text,
+          "is after the year %d, so it was probably converted from a number in a wrong unit. Correct it, or give --allow-any-timestamp"
+              .formatted(MAX_YEAR));
     }
     return ChronoUnit.MICROS.between(Instant.EPOCH, instant);
   }

@@ -64,6 +64,9 @@ class TimestampParserTest {
           2026-10-25 02:30,  ,  Europe/Berlin, --repeated-time earlier (+02:00) or later (+01:00)
           1799222400000,       SECONDS,      , probably in milliseconds (2027-01-06T08:00:00Z)
           1799222400000000,    SECONDS,      , --timestamp-unit us
+          20270106080000,      MILLISECONDS, , is 2612-05-02T17:01:20Z
+          +58985-01-06T08:00Z, ,             , after the year 9999
+          202701060800,        SECONDS,      , --timestamp-format
           1799222400.5,        MILLISECONDS, , probably in seconds
           1799222400000000000, MICROSECONDS, , probably in nanoseconds
           1799222400000000,    NANOSECONDS,  , probably in microseconds

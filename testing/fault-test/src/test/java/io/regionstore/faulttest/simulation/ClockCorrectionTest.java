@@ -455,6 +455,33 @@ class ClockCorrectionTest extends ClockScenario {
   }
 
   @Test
+  void keepsPutAfterLongSuspendWhileClocksAreBehind() {
+    setRetention(SHORT_AGE_LIMIT);
+    stepClocks(Duration.ofHours(-1));
+    script.cluster.getNodes().forEach(node -> node.getBootClock().addSuspend(Duration.ofDays(2)));
+    stepClocks(Duration.ofHours(47));
+
+    script.put("row", "value");
+    stepClocks(Duration.ofDays(2));
+
+    assertThat(script.scanValues(TABLE)).containsExactly("value");
+  }
+
+  @Test
+  void deleteWhileClocksAreBehindRevealsNoExpiredVersion() {
+    long newestMicros = expireOlderVersionDuringDowntime();
+    confirmClock();
+
+    stepClocks(Duration.ofHours(-1));
+    assertRefused(deleteVersion(newestMicros));
+    stepClocks(Duration.ZERO);
+    confirmClock();
+    script.await(deleteVersion(newestMicros));
+
+    assertThat(script.get("row")).isEmpty();
+  }
+
+  @Test
   void keepsPutWhenClocksFallBehindAgainAfterConfirmedCorrection() {
     assertThat(putDuringRepeatedLongError(/* confirmsCorrection= */ true)).containsExactly("value");
   }
@@ -475,6 +502,20 @@ class ClockCorrectionTest extends ClockScenario {
 
     script.put("row", "value");
     stepClocks(Duration.ZERO);
+
+    assertThat(script.scanValues(TABLE)).isEmpty();
+  }
+
+  /** The cluster observes the same as for a jump forward and its partial correction. */
+  @Test
+  @Tag("expected-failure")
+  void putExpiresEarlyWhenClocksFallBehindAfterUnconfirmedVirtualMachinePause() {
+    setRetention(SHORT_AGE_LIMIT);
+    stepClocks(Duration.ofHours(8));
+
+    stepClocks(Duration.ofHours(7));
+    script.put("row", "value");
+    stepClocks(Duration.ofHours(8));
 
     assertThat(script.scanValues(TABLE)).isEmpty();
   }

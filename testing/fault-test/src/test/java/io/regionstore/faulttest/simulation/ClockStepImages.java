@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Checks a {@link ClusterImage} in which 0.3.0 stored a pending clock step and a provisional rule
@@ -28,7 +29,7 @@ final class ClockStepImages {
 
   private ClockStepImages() {}
 
-  /** Starts a cluster on {@code image}, clones its snapshot and restores its backup. */
+  /** Starts a cluster on {@code image}, clones its snapshot and verifies its backup. */
   static ScriptedCluster openImage(ClusterImage image, Duration clockOffset, Path backupDirectory)
       throws IOException {
     image.extractBackups(backupDirectory);
@@ -39,12 +40,17 @@ final class ClockStepImages {
     script.await(script.admin.cloneSnapshot("snapshot", "clone"));
     assertThat(script.await(script.admin.verifyBackups(backupDirectory, BackupOptions.DEFAULT)))
         .hasSize(1);
-    script.await(script.admin.restoreBackup(backupDirectory, "restored", BackupOptions.DEFAULT));
     return script;
   }
 
-  /** Checks the visible cells of every table, before and after a compaction. */
-  static void checkTables(ScriptedCluster script, List<String> expectedValues) {
+  static CompletableFuture<?> restoreBackup(ScriptedCluster script, Path backupDirectory) {
+    return script.admin.restoreBackup(backupDirectory, "restored", BackupOptions.DEFAULT);
+  }
+
+  /** Restores the backup, and checks the cells of every table before and after a compaction. */
+  static void checkTables(
+      ScriptedCluster script, Path backupDirectory, List<String> expectedValues) {
+    script.await(restoreBackup(script, backupDirectory));
     for (String tableName : List.of("unchanged", "relaxed", "clone", "restored")) {
       assertThat(script.scanValues(tableName)).as(tableName).isEqualTo(expectedValues);
       script.await(script.admin.compactTable(tableName));

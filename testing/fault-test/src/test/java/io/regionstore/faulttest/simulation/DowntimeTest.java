@@ -9,6 +9,7 @@ import io.regionstore.client.Retention;
 import io.regionstore.client.RowMutation;
 import io.regionstore.faulttest.simulation.Node.Role;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +39,34 @@ class DowntimeTest extends ClockScenario {
     restartProcesses(DOWNTIME, DOWNTIME);
 
     assertNothingIsRefused();
+  }
+
+  @Test
+  void hostThatStartsAfterMajorityProvesDowntime() {
+    createCounter();
+    Node survivor = rebootAllHostsExceptActiveMaster(DOWNTIME);
+
+    survivor.start();
+    script.simulation.runFor(Duration.ofSeconds(5));
+
+    assertNothingIsRefused();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 16})
+  void lateProofConfirmsNoClockError(int downtimeHours) {
+    script.await(incrementCounter("counter"));
+    setRetention(Retention.keepFor(Duration.ofHours(downtimeHours + 1)));
+    Duration downtime = Duration.ofHours(downtimeHours);
+    Node survivor = rebootAllHostsExceptActiveMaster(downtime);
+    if (downtime.equals(DOWNTIME)) {
+      stepClocks(CLOCK_ERROR);
+    }
+
+    survivor.start();
+    script.simulation.runFor(Duration.ofSeconds(5));
+
+    assertCounterSurvivesUntilCorrection(downtime);
   }
 
   @Test
@@ -126,6 +155,20 @@ class DowntimeTest extends ClockScenario {
     assertThat(script.await(increment)).isEqualTo(2);
     script.simulation.runFor(Duration.ofSeconds(10));
     assertThat(getClockStatus().isConfirmed()).isTrue();
+  }
+
+  /** Returns that master, which is still stopped. The wall clocks advance by {@link #DOWNTIME}. */
+  private Node rebootAllHostsExceptActiveMaster(Duration downtime) {
+    Node survivor = script.cluster.getActiveMaster();
+    survivor.getProcess().kill();
+    survivor.getBootClock().addSuspend(downtime);
+    List<Node> others =
+        script.cluster.getNodes().stream().filter(node -> !node.equals(survivor)).toList();
+    others.forEach(Node::losePower);
+    others.forEach(Node::start);
+    stepClocks(DOWNTIME);
+    assertThat(getClockStatus().isConfirmed()).isFalse();
+    return survivor;
   }
 
   private void createCounter() {

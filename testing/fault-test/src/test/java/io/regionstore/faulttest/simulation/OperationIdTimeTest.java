@@ -63,6 +63,17 @@ class OperationIdTimeTest extends ClockScenario {
     assertDeduplicationRecordsExpire(script, TABLE);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10})
+  void clientThatOutlivesPowerLossRetriesIncrementWithLostResponse(int downtimeMinutes) {
+    script.await(incrementCounter("counter"));
+    script.cluster.getNodes().forEach(Node::losePower);
+    script.simulation.runFor(Duration.ofMinutes(downtimeMinutes));
+    startCluster(Duration.ZERO);
+
+    assertThat(script.await(incrementWithLostResponse(script.table))).isEqualTo(2);
+  }
+
   @Test
   void restoreIgnoresOperationIdsOfClusterWithHigherUptime(@TempDir Path directory) {
     restartProcesses(Duration.ofDays(10), Duration.ofDays(10));

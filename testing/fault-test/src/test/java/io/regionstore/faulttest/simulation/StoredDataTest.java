@@ -102,7 +102,26 @@ class StoredDataTest {
         ClockStepImages.openImage(
             readImage("/stored-data/0.3.0-pending-downtime.zip"), Duration.ofHours(13), directory);
 
-    ClockStepImages.checkTables(script, List.of("age-0h"));
+    ClockStepImages.checkTables(script, directory, List.of("age-0h"));
+  }
+
+  @Test
+  void restoreWhileClocksAreBehindReturnsNoExpiredCell(@TempDir Path directory) throws IOException {
+    ScriptedCluster script =
+        ClockStepImages.openImage(
+            readImage("/stored-data/0.3.0-pending-downtime.zip"), Duration.ofHours(13), directory);
+    script.await(script.admin.confirmClock());
+    stepClocks(script, Duration.ofHours(11));
+
+    script.assertRejected(ClockStepImages.restoreBackup(script, directory), "clock confirm");
+    stepClocks(script, Duration.ofHours(13));
+
+    ClockStepImages.checkTables(script, directory, List.of("age-0h"));
+  }
+
+  private static void stepClocks(ScriptedCluster script, Duration offset) {
+    script.cluster.getNodes().forEach(node -> node.setClockOffset(offset));
+    script.simulation.runFor(Duration.ofSeconds(10));
   }
 
   /** The same image is also that of a short stop, after which the clocks were 12 hours ahead. */
@@ -111,8 +130,13 @@ class StoredDataTest {
     ScriptedCluster script =
         ClockStepImages.openImage(
             readImage("/stored-data/0.3.0-pending-downtime.zip"), Duration.ofHours(1), directory);
+    script.await(script.admin.compactTable("relaxed"));
+    assertThat(script.scanValues("relaxed")).containsExactly("age-0h", "age-18h");
+    script.assertRejected(ClockStepImages.restoreBackup(script, directory), "clock confirm");
 
-    ClockStepImages.checkTables(script, List.of("age-0h", "age-18h"));
+    script.await(script.admin.confirmClock());
+
+    ClockStepImages.checkTables(script, directory, List.of("age-0h", "age-18h"));
   }
 
   @Test
@@ -122,7 +146,7 @@ class StoredDataTest {
         ClockStepImages.openImage(
             readImage("/stored-data/0.3.0-pending-jump.zip"), Duration.ofHours(1), directory);
 
-    ClockStepImages.checkTables(script, List.of("age-0h", "age-18h"));
+    ClockStepImages.checkTables(script, directory, List.of("age-0h", "age-18h"));
   }
 
   @Test
