@@ -57,6 +57,12 @@ final class LocalProcess {
   private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(2);
 
   /**
+   * An exiting process loses its command line with its first thread, and its ports with its last.
+   * On busy CPUs, threads with a low priority take seconds to exit.
+   */
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(60);
+
+  /**
    * Runs its arguments once it has read a line, which is sent after the pid file is written. So no
    * server runs without that file, even if this JVM is killed. The server inherits the ignored
    * signals, which a terminal would send to it until it has a process group of its own.
@@ -115,6 +121,7 @@ final class LocalProcess {
   void checkPortsAreFree() {
     Supplier<Optional<String>> bindError =
         () -> LocalPorts.findBindError(definition.port(), definition.getEndPort());
+    Polling.waitUntil(EXIT_TIMEOUT, () -> !isExiting() || bindError.get().isEmpty());
     if (!Polling.waitUntil(PORT_RELEASE_TIMEOUT, () -> bindError.get().isEmpty())) {
       throw new StoreException(
           ErrorCode.UNAVAILABLE,
@@ -249,6 +256,14 @@ final class LocalProcess {
       values.put(GatewaySettings.SEEDS.key(), cluster.formatSeeds());
     }
     return new Settings(values);
+  }
+
+  /** Also returns true for a process that has exited, and that its parent has not reaped. */
+  private boolean isExiting() {
+    return readPid()
+        .flatMap(ProcessHandle::of)
+        .filter(handle -> handle.info().commandLine().isEmpty())
+        .isPresent();
   }
 
   private Optional<Long> readPid() {
