@@ -1,6 +1,7 @@
 package io.regionstore.coordination;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.File;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import org.apache.zookeeper.txn.DeleteTxn;
 import org.apache.zookeeper.txn.TxnDigest;
 import org.apache.zookeeper.txn.TxnHeader;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -116,6 +118,33 @@ class DivergedMemberTest extends EnsembleFixture {
     ensemble.startMembers(2);
 
     assertRecovered("/record", 2);
+  }
+
+  /** See journal/diverged-coordinator-keeps-its-data.md. */
+  @Test
+  @Tag("expected-failure")
+  void copiesNoDivergedDiskToLaggingMember() throws IOException {
+    stopAndExclude(0);
+    exceedProposalCache();
+    ensemble.stopMembers(2, 1);
+    // With equal logs, member 2 is elected.
+    PathUtils.deleteDirectory(getZooKeeperDirectory(2));
+    PathUtils.copyDirectory(getZooKeeperDirectory(1), getZooKeeperDirectory(2));
+    try (var intactDisk = new StoppedDisk(1);
+        var divergedDisk = new StoppedDisk(2)) {
+      divergedDisk.saveSnapshotWithoutRecord();
+      divergedDisk.logTransaction();
+      intactDisk.logTransaction();
+    }
+
+    ensemble.startMembers(2, 1);
+    ensemble.waitUntilAllServe();
+    ensemble.startMembers(0);
+    createRecord("/last");
+
+    ensemble.waitUntilUnready(1, DIVERGED_REASON);
+    boolean hasRecord = ensemble.hasRecord(0, "/record");
+    assertThatThrownBy(() -> assertThat(hasRecord).isTrue()).isInstanceOf(AssertionError.class);
   }
 
   /** A member that lacks more transactions than the leader caches receives a snapshot. */
