@@ -34,7 +34,10 @@ final class RetryPolicy {
       case NOT_SERVING -> operations.forEach(operation -> relocate(operation, call.server));
       case STALE_SCHEMA -> operations.forEach(router.locator::awaitLookup);
       case OVERLOADED -> {
-        operations.forEach(operation -> operation.unavailableSinceNanos = OptionalLong.empty());
+        // A rate-limited write stays sheddable, so that it cannot hold a gateway's memory.
+        if (!rejection.getIsRateLimited()) {
+          operations.forEach(operation -> operation.unavailableSinceNanos = OptionalLong.empty());
+        }
         if (operations.size() == call.operations.size()) {
           call.overloadDelay = getStatedDelay(rejection);
         }
@@ -123,6 +126,16 @@ final class RetryPolicy {
     return Duration.ofNanos(1000 * Integer.toUnsignedLong(rejection.getRetryDelayMicros()));
   }
 
+  /** A refusal must reach a gateway's client before that client's own deadline passes. */
+  private boolean isRetryTooLate(Operation operation, Duration delay) {
+    long marginNanos =
+        RetryTiming.getTargetLatencyNanos(operation.deadlineNanos - operation.startNanos);
+    return !operation.isFinished
+        && !operation.mayHaveTakenEffect()
+        && context.timing.getElapsedNanos(operation.deadlineNanos) + delay.toNanos() + marginNanos
+            >= 0;
+  }
+
   private void backOff(
       List<? extends Operation> operations, Rejection rejection, long maxBackoffNanos) {
     if (operations.isEmpty()) {
@@ -132,6 +145,11 @@ final class RetryPolicy {
     Duration statedDelay = getStatedDelay(rejection);
     // Half of the backoff is added to the stated delay as jitter.
     Duration delay = Collections.max(List.of(backoff, statedDelay.plus(backoff.dividedBy(2))));
+    if (rejection.getIsRateLimited()) {
+      operations.stream()
+          .filter(operation -> isRetryTooLate(operation, delay))
+          .forEach(router::failAsExpired);
+    }
     context.loop.schedule(delay, () -> operations.forEach(router::route));
   }
 }

@@ -73,7 +73,7 @@ public final class ZooKeeperTls {
     System.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
   }
 
-  static boolean isEnabled() {
+  public static boolean isEnabled() {
     return Boolean.getBoolean(ZKClientConfig.SECURE_CLIENT);
   }
 }

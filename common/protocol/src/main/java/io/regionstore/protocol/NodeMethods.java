@@ -34,6 +34,15 @@ public final class NodeMethods {
           Empty.parser(),
           NodeRegistryRecord.parser());
 
+  /** A region server asks the master for its shares of the rate limits. */
+  public static final RpcMethod<LimitDemands, LimitShares> ALLOCATE_LIMIT_SHARES =
+      RpcMethod.ofProtobuf(
+          453,
+          "AllocateLimitShares",
+          TrafficClass.CONTROL,
+          LimitDemands.parser(),
+          LimitShares.parser());
+
   /** A starting server verifies that a coordinator accepts its credential and its release. */
   public static final RpcMethod<Empty, Empty> PROBE_COORDINATOR =
       RpcMethod.ofProtobuf(

@@ -23,5 +23,9 @@ public final class OperatorMethods {
       AdminMethods.defineMethod(
           134, "ChangeSettings", ChangeSettingsRequest.parser(), ConfigurationRecord.parser());
 
+  public static final RpcMethod<RateLimit, ConfigurationRecord> CHANGE_RATE_LIMIT =
+      AdminMethods.defineMethod(
+          135, "ChangeRateLimit", RateLimit.parser(), ConfigurationRecord.parser());
+
   private OperatorMethods() {}
 }

@@ -122,6 +122,7 @@ final class ClientGuard implements CallGuard {
           requireAdmin(OperatorMethods.CHECK_NODE_STOP, _ -> ALL_TABLES),
           requireAdmin(OperatorMethods.GET_CONFIGURATION, _ -> ALL_TABLES),
           requireAdmin(OperatorMethods.CHANGE_SETTINGS, _ -> ALL_TABLES),
+          requireAdmin(OperatorMethods.CHANGE_RATE_LIMIT, _ -> ALL_TABLES),
           requireAdmin(PolicyMethods.GET_POLICY, _ -> ALL_TABLES),
           requireAdmin(PolicyMethods.CHANGE_POLICY, _ -> ALL_TABLES));
 
@@ -160,6 +161,7 @@ final class ClientGuard implements CallGuard {
               AdminMethods.DECLARE_NODE_LOST,
               OperatorMethods.FINALIZE_UPGRADE,
               OperatorMethods.CHANGE_SETTINGS,
+              OperatorMethods.CHANGE_RATE_LIMIT,
               BackupMethods.BEGIN_BACKUP,
               BackupMethods.BEGIN_RESTORE,
               BackupMethods.START_JOB,

@@ -101,6 +101,7 @@ record RoleFactory(
               shard.environment().getEventLoop(), shard.transport()::reportMetrics));
     }
     var server = new ShardedRegionServer(contexts);
+    server.enforceRateLimits(configurationSource.getReplica()::getRecord);
     server.setStorageProvider(new S3StorageProvider(configuration.settings()));
     for (ProcessContext context : contexts) {
       metricSources.add(

@@ -16,12 +16,14 @@ import io.regionstore.metadata.RecentRegionIds;
 import io.regionstore.protocol.BackupMethods;
 import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.ClusterMethods;
+import io.regionstore.protocol.ConfigurationRecord;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.HeartbeatRequest;
 import io.regionstore.protocol.HeartbeatResponse;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.LocateResponse;
+import io.regionstore.protocol.NodeMethods;
 import io.regionstore.protocol.OpenRegionsRequest;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegisterRequest;
@@ -29,10 +31,15 @@ import io.regionstore.protocol.RequestReport;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.region.ProcessBudgets;
 import io.regionstore.region.RegionHost;
+import io.regionstore.regionserver.traffic.CallAccounting;
+import io.regionstore.regionserver.traffic.RateLimiter;
+import io.regionstore.regionserver.traffic.TableLabels;
+import io.regionstore.regionserver.traffic.TrafficGate;
 import io.regionstore.rpc.CurrentCaller;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.MetricSink;
 import io.regionstore.runtime.OutageProbe;
@@ -47,6 +54,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -93,6 +101,8 @@ public final class RegionServer implements Service {
   private final LogService logService;
   private final MasterConnection master;
   private final ClusterReplica cluster;
+  private final RateLimiter rateLimiter;
+  private final TrafficGate trafficGate;
   private final OutageProbe coordinationProbe;
   private final OutageProbe masterProbe;
   private final String addressText;
@@ -114,10 +124,15 @@ public final class RegionServer implements Service {
 
   /** Creates the only shard of {@code process}. */
   public RegionServer(ProcessContext process) {
-    this(process, new ProcessBudgets());
+    this(process, new ProcessBudgets(), new RateLimiter(), new TableLabels());
   }
 
-  RegionServer(ProcessContext process, ProcessBudgets processBudgets) {
+  RegionServer(
+      ProcessContext process,
+      ProcessBudgets processBudgets,
+      RateLimiter rateLimiter,
+      TableLabels tableLabels) {
+    this.rateLimiter = rateLimiter;
     this.processBudgets = processBudgets;
     this.process = process;
     addressText = process.address().toString();
@@ -128,6 +143,9 @@ public final class RegionServer implements Service {
     coordinationProbe = new OutageProbe(process.environment().getEventLoop());
     masterProbe = new OutageProbe(process.environment().getEventLoop());
     cluster = new ClusterReplica(process.environment());
+    trafficGate =
+        new TrafficGate(
+            process.environment().getEventLoop(), rateLimiter, tableLabels, this::findTableName);
   }
 
   @Override
@@ -141,13 +159,13 @@ public final class RegionServer implements Service {
     Transport transport = process.transport();
     transport.serve(DataMethods.GET_CLUSTER_INFO, request -> completedFuture(describeCluster()));
     transport.serve(DataMethods.LOCATE, this::locate);
-    serveOnHost(DataMethods.WRITE, RegionHost::write);
-    serveOnHost(DataMethods.UPDATE, RegionHost::update);
+    serveWithLimits(DataMethods.WRITE, CallAccounting.WRITE, RegionHost::write);
+    serveWithLimits(DataMethods.UPDATE, CallAccounting.UPDATE, RegionHost::update);
     serveOnHost(DataMethods.DELETE_RANGE, RegionHost::deleteRange);
     serveOnHost(DataMethods.REPORT_COMPLETED_OPERATIONS, RegionHost::markOperationsCompleted);
-    serveOnHost(DataMethods.GET, RegionHost::get);
-    serveOnHost(DataMethods.SCAN, RegionHost::scan);
-    serveOnHost(DataMethods.MULTI_SCAN, RegionHost::scanRanges);
+    serveWithLimits(DataMethods.GET, CallAccounting.GET, RegionHost::get);
+    serveWithLimits(DataMethods.SCAN, CallAccounting.SCAN, RegionHost::scan);
+    serveWithLimits(DataMethods.MULTI_SCAN, CallAccounting.MULTI_SCAN, RegionHost::scanRanges);
     transport.serve(ClusterMethods.HEARTBEAT, this::respondToHeartbeat);
     transport.serve(
         ClusterMethods.REFRESH_POLICY, serverId -> replyEmpty(refreshPolicy(serverId.getValue())));
@@ -223,6 +241,18 @@ public final class RegionServer implements Service {
     this.policyRefresher = policyRefresher;
   }
 
+  /** Makes every shard of this process enforce the rate limits of {@code recordSupplier}. */
+  public void enforceRateLimits(Supplier<ConfigurationRecord> recordSupplier) {
+    EventLoop loop = process.environment().getEventLoop();
+    loop.execute(
+        () ->
+            rateLimiter.start(
+                loop,
+                recordSupplier,
+                process.name(),
+                demands -> master.call(NodeMethods.ALLOCATE_LIMIT_SHARES, demands)));
+  }
+
   /** Makes the heartbeats report {@code hasValidCertificate}. May be called from any thread. */
   public void setCertificateCheck(BooleanSupplier hasValidCertificate) {
     this.hasValidCertificate = hasValidCertificate;
@@ -279,6 +309,7 @@ public final class RegionServer implements Service {
     if (membership instanceof Joined joined) {
       joined.host.reportMetrics(sink);
     }
+    trafficGate.reportMetrics(sink);
     sink.addGauge(
         "cached.file.records", "Catalog records in memory", fileService.getCachedFileCount());
   }
@@ -355,6 +386,7 @@ public final class RegionServer implements Service {
           // The incarnation may have changed while a snapshot was loading.
           if (request.hasMapUpdate() && membership instanceof Joined current) {
             current.host.closeDroppedTables();
+            trafficGate.removeDroppedTables();
           }
           if (request.getMinLookupMapVersion() > 0
               && cluster.getMapVersion() >= request.getMinLookupMapVersion()) {
@@ -481,6 +513,16 @@ public final class RegionServer implements Service {
 
   private RegionHost getHost(long serverId) {
     return getIncarnation(serverId).host;
+  }
+
+  private <Q, R> void serveWithLimits(
+      RpcMethod<Q, R> method,
+      CallAccounting<Q, R> accounting,
+      BiFunction<RegionHost, Q, CompletableFuture<R>> handler) {
+    serveOnHost(
+        method,
+        (host, call) ->
+            trafficGate.admitCall(accounting, call, admitted -> handler.apply(host, admitted)));
   }
 
   private <Q, R> void serveOnHost(

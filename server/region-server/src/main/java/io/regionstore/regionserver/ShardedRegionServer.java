@@ -3,7 +3,10 @@ package io.regionstore.regionserver;
 import io.regionstore.backup.StorageProvider;
 import io.regionstore.coordination.PolicyRefresher;
 import io.regionstore.coordination.ProcessContext;
+import io.regionstore.protocol.ConfigurationRecord;
 import io.regionstore.region.ProcessBudgets;
+import io.regionstore.regionserver.traffic.RateLimiter;
+import io.regionstore.regionserver.traffic.TableLabels;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.MetricSink;
@@ -17,12 +20,14 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The region server role: one {@link RegionServer} per event loop. The shards share no mutable
- * state but the {@link ProcessBudgets}, and pass each other only tasks. Unless they state
- * otherwise, the methods of this class run on the loop of shard 0. See journal/shards.md.
+ * state but the {@link ProcessBudgets}, {@link RateLimiter} and {@link TableLabels}, and pass each
+ * other only tasks. Unless they state otherwise, the methods of this class run on the loop of shard
+ * 0. See journal/shards.md.
  */
 public final class ShardedRegionServer implements Service {
   private static final Duration STATUS_INTERVAL = Duration.ofMillis(100);
@@ -40,9 +45,13 @@ public final class ShardedRegionServer implements Service {
     volatile Status publishedStatus =
         new Status(Optional.of("it is starting"), Set.of(), /* hasUnreachableRegions= */ false);
 
-    Shard(ProcessContext context, ProcessBudgets processBudgets) {
+    Shard(
+        ProcessContext context,
+        ProcessBudgets processBudgets,
+        RateLimiter rateLimiter,
+        TableLabels tableLabels) {
       loop = context.environment().getEventLoop();
-      server = new RegionServer(context, processBudgets);
+      server = new RegionServer(context, processBudgets, rateLimiter, tableLabels);
     }
 
     Status getStatus() {
@@ -60,12 +69,16 @@ public final class ShardedRegionServer implements Service {
   /** Takes one context per shard, in index order. Each has the settings of the whole process. */
   public ShardedRegionServer(List<ProcessContext> contexts) {
     var processBudgets = new ProcessBudgets();
+    var rateLimiter = new RateLimiter();
+    var tableLabels = new TableLabels();
     for (ProcessContext context : contexts) {
       shards.add(
           new Shard(
               context.withSettings(
                   ShardSettings.divideSettings(context.settings(), contexts.size())),
-              processBudgets));
+              processBudgets,
+              rateLimiter,
+              tableLabels));
     }
   }
 
@@ -106,6 +119,11 @@ public final class ShardedRegionServer implements Service {
   /** See {@link RegionServer#setCertificateCheck}. Each shard calls the check on its own loop. */
   public void setCertificateCheck(BooleanSupplier hasValidCertificate) {
     shards.forEach(shard -> shard.server.setCertificateCheck(hasValidCertificate));
+  }
+
+  /** See {@link RegionServer#enforceRateLimits}. */
+  public void enforceRateLimits(Supplier<ConfigurationRecord> recordSupplier) {
+    shards.getFirst().server.enforceRateLimits(recordSupplier);
   }
 
   /** See {@link RegionServer#setPolicyRefresher}. */

@@ -41,6 +41,7 @@ public final class Main {
           ClusterCommands.class,
           ServerCommand.class,
           SettingsCommand.class,
+          LimitCommands.class,
           TableCommands.class,
           WriteCommands.Put.class,
           WriteCommands.Delete.class,

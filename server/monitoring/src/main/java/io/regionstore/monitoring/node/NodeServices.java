@@ -5,10 +5,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.regionstore.coordination.CoordinatorAdmin;
 import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.coordination.ProcessContext;
+import io.regionstore.coordination.ZooKeeperTls;
 import io.regionstore.master.Master;
 import io.regionstore.monitoring.configuration.ConfigurationReplica;
 import io.regionstore.monitoring.configuration.ConfigurationStore;
+import io.regionstore.monitoring.configuration.RateLimitAdmin;
 import io.regionstore.monitoring.configuration.SettingsAdmin;
+import io.regionstore.monitoring.configuration.ShareAllocator;
 import io.regionstore.monitoring.configuration.UpgradeAdmin;
 import io.regionstore.monitoring.history.ClusterHistory;
 import io.regionstore.monitoring.history.HistoryService;
@@ -109,6 +112,7 @@ public final class NodeServices {
         OperatorMethods.CHECK_NODE_STOP, request -> stopChecker.checkStop(request.getName()));
     var configurationStore = new ConfigurationStore(context.coordinationStore());
     new SettingsAdmin(configurationStore, configuration).serveMethods(transport);
+    new RateLimitAdmin(configurationStore, ZooKeeperTls.isEnabled()).serveMethods(transport);
     new UpgradeAdmin(configurationStore, queries::listNodes).serveMethods(transport);
     transport.serve(
         AdminMethods.DECLARE_NODE_LOST,
@@ -131,6 +135,11 @@ public final class NodeServices {
       transport.serve(
           NodeMethods.GET_CACHED_NODE_REGISTRY,
           _ -> completedFuture(NodeRegistry.encodeRecords(registry.getCachedRecords())));
+      var allocator = new ShareAllocator();
+      EventLoop loop = context.environment().getEventLoop();
+      transport.serve(
+          NodeMethods.ALLOCATE_LIMIT_SHARES,
+          demands -> completedFuture(allocator.allocateShares(demands, loop.getMonotonicNanos())));
       new NodeRecorder(context, registry, master, history).start();
       new HistoryService(context, master, history).start();
     }

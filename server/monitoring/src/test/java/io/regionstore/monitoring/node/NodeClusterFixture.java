@@ -77,6 +77,7 @@ abstract class NodeClusterFixture {
   final Map<String, SimulatedProcess> processesByName = new HashMap<>();
   final Map<String, SimulatedDisk> disksByName = new HashMap<>();
   final Map<String, Master> mastersByName = new HashMap<>();
+  final Map<String, RegionServer> regionServersByName = new HashMap<>();
   final Map<String, ClusterHistory> historiesByName = new HashMap<>();
 
   final Set<String> invalidCertificateNames = new HashSet<>();
@@ -154,6 +155,8 @@ abstract class NodeClusterFixture {
       master.setCertificateCheck(() -> !invalidCertificateNames.contains(nodeName));
     }
     if (service instanceof RegionServer server) {
+      regionServersByName.put(nodeName, server);
+      server.enforceRateLimits(configuration::getRecord);
       server.setCertificateCheck(() -> !invalidCertificateNames.contains(nodeName));
     } else if (service instanceof FileServer server) {
       server.setCertificateCheck(() -> !invalidCertificateNames.contains(nodeName));

@@ -1,0 +1,269 @@
+package io.regionstore.regionserver.traffic;
+
+import io.regionstore.protocol.GetRequest;
+import io.regionstore.protocol.GetResponse;
+import io.regionstore.protocol.MultiScanRequest;
+import io.regionstore.protocol.MultiScanResponse;
+import io.regionstore.protocol.Rejection;
+import io.regionstore.protocol.RowEntryCursor;
+import io.regionstore.protocol.ScanRequest;
+import io.regionstore.protocol.ScanResponse;
+import io.regionstore.protocol.UpdateRequest;
+import io.regionstore.protocol.UpdateResponse;
+import io.regionstore.protocol.WriteRequest;
+import io.regionstore.protocol.WriteResponse;
+import java.util.List;
+
+/**
+ * How the calls of one data method are counted, shortened and rejected. Clients merge operations
+ * into calls, so each row or scan page of a call counts as a request.
+ */
+public abstract class CallAccounting<Q, R> {
+  public static final CallAccounting<WriteRequest, WriteResponse> WRITE = new Write();
+  public static final CallAccounting<UpdateRequest, UpdateResponse> UPDATE = new Update();
+  public static final CallAccounting<GetRequest, GetResponse> GET = new Get();
+  public static final CallAccounting<ScanRequest, ScanResponse> SCAN = new Scan();
+  public static final CallAccounting<MultiScanRequest, MultiScanResponse> MULTI_SCAN =
+      new MultiScan();
+
+  /** The first {@code requestCount} requests of a call, which has {@code excessCount} more. */
+  record Prefix<Q>(Q call, int requestCount, long writtenBytes, int excessCount) {}
+
+  private final boolean isWrite;
+
+  private CallAccounting(boolean isWrite) {
+    this.isWrite = isWrite;
+  }
+
+  final boolean isWrite() {
+    return isWrite;
+  }
+
+  abstract long getTableId(Q call);
+
+  /** Returns the requests up to the one that reaches either bound. Both bounds are positive. */
+  abstract Prefix<Q> selectPrefix(Q call, int maxRequestCount, double maxBytes);
+
+  /** Returns the response to a {@code call} that no handler receives. */
+  abstract R rejectCall(Q call, Rejection rejection);
+
+  /** Rejects the requests after {@code prefix}. A client repeats unanswered reads by itself. */
+  R rejectExcess(R response, Prefix<Q> prefix, Rejection rejection) {
+    return response;
+  }
+
+  /** Returns how many of a call's {@code requestCount} requests {@code response} has served. */
+  abstract int countServed(R response, int requestCount);
+
+  long getReturnedBytes(R response) {
+    return 0;
+  }
+
+  /** A rejection without indexes applies to the whole call. */
+  private static int subtractRejected(int requestCount, List<Rejection> rejections) {
+    int servedCount = requestCount;
+    for (Rejection rejection : rejections) {
+      servedCount -=
+          rejection.getRowIndexesCount() == 0 ? requestCount : rejection.getRowIndexesCount();
+    }
+    return Math.max(0, servedCount);
+  }
+
+  private static final class Write extends CallAccounting<WriteRequest, WriteResponse> {
+    Write() {
+      super(/* isWrite= */ true);
+    }
+
+    @Override
+    long getTableId(WriteRequest call) {
+      return call.tableId();
+    }
+
+    @Override
+    Prefix<WriteRequest> selectPrefix(WriteRequest call, int maxRequestCount, double maxBytes) {
+      var entry = new RowEntryCursor();
+      entry.reset(call.entries(), 0, call.length());
+      int rowCount = 0;
+      int length = 0;
+      int excessCount = 0;
+      while (entry.advance()) {
+        if (rowCount < maxRequestCount && length < maxBytes) {
+          rowCount++;
+          length += entry.getLength();
+        } else {
+          excessCount++;
+        }
+      }
+      return new Prefix<>(
+          new WriteRequest(
+              call.tableId(), call.schemaVersion(), call.entries(), length, call.isPooled()),
+          rowCount,
+          length,
+          excessCount);
+    }
+
+    @Override
+    WriteResponse rejectCall(WriteRequest call, Rejection rejection) {
+      call.releaseEntries();
+      return WriteResponse.newBuilder().addRejections(rejection).build();
+    }
+
+    @Override
+    WriteResponse rejectExcess(
+        WriteResponse response, Prefix<WriteRequest> prefix, Rejection rejection) {
+      Rejection.Builder excess = rejection.toBuilder();
+      for (int index = 0; index < prefix.excessCount(); index++) {
+        excess.addRowIndexes(prefix.requestCount() + index);
+      }
+      return response.toBuilder().addRejections(excess).build();
+    }
+
+    @Override
+    int countServed(WriteResponse response, int requestCount) {
+      return subtractRejected(requestCount, response.getRejectionsList());
+    }
+  }
+
+  private static final class Update extends CallAccounting<UpdateRequest, UpdateResponse> {
+    Update() {
+      super(/* isWrite= */ true);
+    }
+
+    @Override
+    long getTableId(UpdateRequest call) {
+      return call.getTableId();
+    }
+
+    @Override
+    Prefix<UpdateRequest> selectPrefix(UpdateRequest call, int maxRequestCount, double maxBytes) {
+      return new Prefix<>(call, 1, call.getSerializedSize(), 0);
+    }
+
+    @Override
+    UpdateResponse rejectCall(UpdateRequest call, Rejection rejection) {
+      return UpdateResponse.newBuilder().setRejection(rejection).build();
+    }
+
+    @Override
+    int countServed(UpdateResponse response, int requestCount) {
+      return response.hasRejection() ? 0 : 1;
+    }
+
+    @Override
+    long getReturnedBytes(UpdateResponse response) {
+      return response.getResult().size();
+    }
+  }
+
+  private static final class Get extends CallAccounting<GetRequest, GetResponse> {
+    Get() {
+      super(/* isWrite= */ false);
+    }
+
+    @Override
+    long getTableId(GetRequest call) {
+      return call.getTableId();
+    }
+
+    @Override
+    Prefix<GetRequest> selectPrefix(GetRequest call, int maxRequestCount, double maxBytes) {
+      int keyCount = call.getKeysCount();
+      if (keyCount <= maxRequestCount) {
+        return new Prefix<>(call, keyCount, 0, 0);
+      }
+      GetRequest shortened =
+          call.toBuilder()
+              .clearKeys()
+              .addAllKeys(call.getKeysList().subList(0, maxRequestCount))
+              .build();
+      return new Prefix<>(shortened, maxRequestCount, 0, keyCount - maxRequestCount);
+    }
+
+    @Override
+    GetResponse rejectCall(GetRequest call, Rejection rejection) {
+      return GetResponse.newBuilder().addRejections(rejection).build();
+    }
+
+    @Override
+    int countServed(GetResponse response, int requestCount) {
+      return subtractRejected(response.getRowsCount(), response.getRejectionsList());
+    }
+
+    @Override
+    long getReturnedBytes(GetResponse response) {
+      return response.getSerializedSize();
+    }
+  }
+
+  private static final class Scan extends CallAccounting<ScanRequest, ScanResponse> {
+    Scan() {
+      super(/* isWrite= */ false);
+    }
+
+    @Override
+    long getTableId(ScanRequest call) {
+      return call.getTableId();
+    }
+
+    @Override
+    Prefix<ScanRequest> selectPrefix(ScanRequest call, int maxRequestCount, double maxBytes) {
+      return new Prefix<>(call, 1, 0, 0);
+    }
+
+    @Override
+    ScanResponse rejectCall(ScanRequest call, Rejection rejection) {
+      return ScanResponse.newBuilder().setRejection(rejection).build();
+    }
+
+    @Override
+    int countServed(ScanResponse response, int requestCount) {
+      return response.hasRejection() ? 0 : 1;
+    }
+
+    @Override
+    long getReturnedBytes(ScanResponse response) {
+      return response.getSerializedSize();
+    }
+  }
+
+  private static final class MultiScan extends CallAccounting<MultiScanRequest, MultiScanResponse> {
+    MultiScan() {
+      super(/* isWrite= */ false);
+    }
+
+    @Override
+    long getTableId(MultiScanRequest call) {
+      return call.getTableId();
+    }
+
+    @Override
+    Prefix<MultiScanRequest> selectPrefix(
+        MultiScanRequest call, int maxRequestCount, double maxBytes) {
+      int scanCount = call.getScansCount();
+      if (scanCount <= maxRequestCount) {
+        return new Prefix<>(call, scanCount, 0, 0);
+      }
+      MultiScanRequest shortened =
+          call.toBuilder()
+              .clearScans()
+              .addAllScans(call.getScansList().subList(0, maxRequestCount))
+              .build();
+      return new Prefix<>(shortened, maxRequestCount, 0, scanCount - maxRequestCount);
+    }
+
+    @Override
+    MultiScanResponse rejectCall(MultiScanRequest call, Rejection rejection) {
+      return MultiScanResponse.newBuilder().addRejections(rejection).build();
+    }
+
+    @Override
+    int countServed(MultiScanResponse response, int requestCount) {
+      return subtractRejected(response.getPagesCount(), response.getRejectionsList());
+    }
+
+    @Override
+    long getReturnedBytes(MultiScanResponse response) {
+      return response.getSerializedSize();
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Rate limits and per-table metrics of reads and writes. See journal/rate-limits.md. */
+@NullMarked
+package io.regionstore.regionserver.traffic;
+
+import org.jspecify.annotations.NullMarked;
