@@ -1,6 +1,7 @@
 package io.regionstore.backup;
 
 import io.regionstore.protocol.BackupFile;
+import io.regionstore.runtime.StoreException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,6 +15,9 @@ import java.util.Set;
 final class CopyInventory {
   private final BackupStorage storage;
   private final Map<StoreFileId, List<StoredCopy>> copiesById = new HashMap<>();
+
+  /** For the files without a copy, the key of the copy that a checksum record names. */
+  private final Map<StoreFileId, String> missingKeysById = new HashMap<>();
 
   private CopyInventory(BackupStorage storage) {
     this.storage = storage;
@@ -63,13 +67,7 @@ final class CopyInventory {
   /** Returns the copy of a manifest's file. Throws {@code CORRUPTED} unless one has its size. */
   StoredCopy getCopy(StoreFileId id, BackupFile file) {
     StoredCopy copy =
-        findCopy(id, file.getSizeBytes())
-            .orElseThrow(
-                () ->
-                    BackupFileReader.createError(
-                        storage,
-                        BackupKeys.formatKeyWithChecksum(id, file.getChecksum()),
-                        "is missing"));
+        findCopy(id, file.getSizeBytes()).orElseThrow(() -> createMissingCopyError(id, file));
     long sizeBytes = copy.object().sizeBytes();
     if (sizeBytes != file.getSizeBytes()) {
       throw BackupFileReader.createError(
@@ -84,10 +82,22 @@ final class CopyInventory {
     return copy;
   }
 
+  private StoreException createMissingCopyError(StoreFileId id, BackupFile file) {
+    String recordedKey = missingKeysById.get(id);
+    return recordedKey != null
+        ? BackupFileReader.createError(storage, recordedKey, "is missing")
+        : BackupFileReader.createError(
+            storage,
+            BackupKeys.formatKeyWithChecksum(id, file.getChecksum()),
+            "is missing, also with any other digits after the last '-'");
+  }
+
   private void addChecksumRecord(String recordKey) {
     BackupKeys.ParsedKey record = BackupKeys.parseFileKey(recordKey).orElseThrow();
     List<StoredCopy> copies = copiesById.get(record.fileId());
-    if (copies != null) {
+    if (copies == null) {
+      missingKeysById.put(record.fileId(), record.copyKey());
+    } else {
       copies.replaceAll(
           copy ->
               copy.object().key().equals(record.copyKey()) && !copy.hasRecordedEntityTag()

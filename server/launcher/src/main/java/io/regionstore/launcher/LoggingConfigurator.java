@@ -77,6 +77,8 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     rootLogger.addAppender(appender);
     // On a machine with only a loopback interface, it warns that channel ids are random.
     loggerContext.getLogger("io.netty.util.internal.MacAddressUtil").setLevel(Level.ERROR);
+    // The AWS SDK's warnings quote the malformed lines of a credentials file.
+    loggerContext.getLogger("software.amazon.awssdk").setLevel(Level.OFF);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 }

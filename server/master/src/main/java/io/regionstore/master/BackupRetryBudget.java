@@ -1,7 +1,9 @@
 package io.regionstore.master;
 
 import io.regionstore.backup.BackupFailures;
+import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -43,21 +45,32 @@ final class BackupRetryBudget {
     }
   }
 
-  /** Records {@code failure}. */
+  /** Records {@code failure} if it is retryable. */
   boolean allowsRetry(Throwable failure) {
+    if (!isRetryable(failure)) {
+      return false;
+    }
     lastFailure = failure;
     long nowNanos = loop.getMonotonicNanos();
     if (failedPeriodCount == 0 || nowNanos - periodStartNanos >= PERIOD.toNanos()) {
       failedPeriodCount++;
       periodStartNanos = nowNanos;
     }
-    return BackupFailures.isRetryable(failure)
-        && failedPeriodCount <= MAX_FAILED_PERIOD_COUNT
+    return failedPeriodCount <= MAX_FAILED_PERIOD_COUNT
         && (hasReachedStorage || nowNanos - startNanos < FIRST_CONTACT_TIMEOUT.toNanos());
   }
 
-  /** Returns the last failure since the job last advanced. */
+  /** Returns the last retryable failure since the job last advanced. */
   Optional<Throwable> findLastFailure() {
     return Optional.ofNullable(lastFailure);
+  }
+
+  /**
+   * After the storage has accepted a request of the job, {@code PERMISSION_DENIED} can come from a
+   * key rotation in progress, or from the credential of a single server.
+   */
+  private boolean isRetryable(Throwable failure) {
+    return BackupFailures.isRetryable(failure)
+        || (hasReachedStorage && StoreException.getCode(failure) == ErrorCode.PERMISSION_DENIED);
   }
 }

@@ -1,9 +1,14 @@
 package io.regionstore.s3;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.regionstore.backup.BackupSettings;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
@@ -82,8 +87,14 @@ final class S3Clients {
 
   /** Runs for each request, so that a rotated key needs no restart. */
   private static AwsCredentials readCredentialsFile(Path path) {
+    String content;
+    try {
+      content = new String(Files.readAllBytes(path), UTF_8).replaceFirst("^\uFEFF", "");
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
     ProfileFile file =
-        ProfileFile.builder().type(ProfileFile.Type.CREDENTIALS).content(path).build();
+        ProfileFile.builder().type(ProfileFile.Type.CREDENTIALS).content(content).build();
     try (var provider =
         ProfileCredentialsProvider.builder().profileFile(file).profileName("default").build()) {
       return provider.resolveCredentials();
@@ -100,7 +111,7 @@ final class S3Clients {
       throw switch (source) {
         case S3Configuration.ENVIRONMENT ->
             new StoreException(
-                ErrorCode.INVALID_ARGUMENT,
+                ErrorCode.PERMISSION_DENIED,
                 prefix
                     + "the server's environment needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
         case S3Configuration.INSTANCE_PROFILE, S3Configuration.CONTAINER ->
@@ -108,9 +119,9 @@ final class S3Clients {
                 ErrorCode.UNAVAILABLE, prefix + "its service does not respond, or has no role");
         default ->
             new StoreException(
-                ErrorCode.INVALID_ARGUMENT,
+                ErrorCode.PERMISSION_DENIED,
                 prefix
-                    + "expected a readable file with aws_access_key_id and aws_secret_access_key under [default]");
+                    + "expected a readable UTF-8 file with aws_access_key_id=KEY and aws_secret_access_key=SECRET under [default]");
       };
     }
   }

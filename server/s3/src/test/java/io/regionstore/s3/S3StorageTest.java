@@ -177,13 +177,20 @@ class S3StorageTest {
   @Test
   void rereadsCredentialsAndNeverQuotesThem() throws IOException {
     Files.writeString(credentialsFile, "[default]\n" + SeaweedServer.SECRET_KEY);
-    assertFailure(() -> listObjects(""), ErrorCode.INVALID_ARGUMENT, "gives no credential");
+    assertFailure(() -> listObjects(""), ErrorCode.PERMISSION_DENIED, "gives no credential");
     Files.writeString(
         credentialsFile, SeaweedServer.formatCredentials(SeaweedServer.SECRET_KEY + "x"));
     assertFailure(() -> listObjects(""), ErrorCode.PERMISSION_DENIED, "SignatureDoesNotMatch");
     Files.writeString(
         credentialsFile,
         SeaweedServer.formatCredentials(SeaweedServer.SECRET_KEY).replace("\n", "\r\n"));
+    assertThat(listObjects("")).isEmpty();
+  }
+
+  @Test
+  void readsCredentialsFileWithByteOrderMark() throws IOException {
+    Files.writeString(credentialsFile, "\uFEFF" + Files.readString(credentialsFile));
+
     assertThat(listObjects("")).isEmpty();
   }
 

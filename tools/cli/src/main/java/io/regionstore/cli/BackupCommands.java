@@ -65,9 +65,15 @@ final class BackupCommands {
         return location.toLowerCase(Locale.ROOT).startsWith("s3:")
             ? urlOperation.apply(
                 parseArgument(() -> URI.create(S3Location.parse(location).toString())), options)
-            : directoryOperation.apply(
-                parseArgument(() -> LocalPaths.parsePath(location)), options);
+            : directoryOperation.apply(parseArgument(() -> parseDirectory(location)), options);
       }
+    }
+
+    /** An empty {@code text}, as from an unset shell variable, would be the working directory. */
+    private static Path parseDirectory(String text) {
+      StoreException.checkArgument(
+          !text.isEmpty(), "LOCATION is empty. For the working directory, pass '.'");
+      return LocalPaths.parsePath(text);
     }
 
     private BackupOptions createOptions(@Nullable Integer number) {

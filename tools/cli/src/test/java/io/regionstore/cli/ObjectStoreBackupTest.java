@@ -7,6 +7,7 @@ import io.regionstore.objectstore.SeaweedServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -32,6 +33,11 @@ class ObjectStoreBackupTest {
   @BeforeAll
   static void startServers(@TempDir Path storeDirectory) throws Exception {
     objectStore = new SeaweedServer(storeDirectory);
+    // The SDK ignores this malformed line with a warning that quotes it.
+    Files.writeString(
+        objectStore.getCredentialsFile(),
+        "\naws_session_token: " + SeaweedServer.SECRET_KEY + "==\n",
+        StandardOpenOption.APPEND);
     cluster =
         new TestCluster(
             clusterDirectory,
@@ -103,6 +109,7 @@ class ObjectStoreBackupTest {
         cluster.execute("backup verify " + DESTINATION + "/empty"), "no complete backup");
     cluster.execute("backup verify s3://key:secret@backups").expectError(2, "without credentials");
     cluster.execute("backup verify gs://backups/readings").expectError(2, "URL");
+    cluster.execute("backup verify", "").expectError(2, "LOCATION is empty");
     cluster.execute("backup prune --keep 0 " + DESTINATION).expectError(2, "at least 1");
   }
 

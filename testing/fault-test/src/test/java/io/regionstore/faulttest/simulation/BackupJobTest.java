@@ -95,7 +95,10 @@ class BackupJobTest extends BackupFixture {
     String key = objectStore.listKeys(".store").getFirst();
     int sizeBytes = objectStore.getBytes(key).size();
     switch (defect) {
-      case "deleted" -> objectStore.deleteObjects(List.of(key));
+      case "deleted" -> {
+        objectStore.deleteObjects(List.of(key));
+        assertFailure(admin.restoreBackup(LOCATION, RESTORED, DEFAULT), ErrorCode.CORRUPTED, key);
+      }
       case "overwritten" -> objectStore.putObject(key, ByteString.copyFrom(new byte[sizeBytes]));
       default -> {
         objectStore.corruptSilently(key);
@@ -260,6 +263,43 @@ class BackupJobTest extends BackupFixture {
   }
 
   @Test
+  void restoreSurvivesCredentialRotation() {
+    uploadBackup();
+    CompletableFuture<BackupInfo> restore = admin.restoreBackup(LOCATION, RESTORED, DEFAULT);
+    denyRequests("GET files/");
+    script.simulation.runFor(Duration.ofMinutes(2));
+    assertThat(getLastJob().failureMessage().orElseThrow()).contains("InvalidAccessKeyId");
+
+    objectStore.setRequestListener(_ -> {});
+
+    awaitSlowOperation(restore);
+    assertThat(script.scanValues(RESTORED)).isEqualTo(expectedValues);
+  }
+
+  @Test
+  void newJobWithRejectedCredentialIsNotRetried() {
+    denyRequests("");
+
+    assertThat(
+            script.simulation.awaitFailure(
+                admin.createBackup(TABLE, LOCATION, DEFAULT), Duration.ofSeconds(5)))
+        .hasMessageContaining("InvalidAccessKeyId");
+  }
+
+  @Test
+  void runningVerificationReportsNoRetryForCorruptFile() {
+    uploadBackup();
+    objectStore.listKeys(".store").forEach(objectStore::corruptSilently);
+
+    var _ = admin.verifyBackups(LOCATION, SLOW);
+    script.simulation.runUntil(
+        () -> objectStore.listKeys(".sum").size() < 4, Duration.ofMinutes(10));
+
+    assertThat(getLastJob().state()).isEqualTo(BackupJobInfo.State.RUNNING);
+    assertThat(getLastJob().failureMessage()).isEmpty();
+  }
+
+  @Test
   void rejectsWrongRequestsPromptly() {
     script.assertRejected(
         admin.createBackup(TABLE, URI.create("s3://other/table"), DEFAULT), "backup.destinations");
@@ -390,11 +430,19 @@ class BackupJobTest extends BackupFixture {
         () -> objectStore.listKeys(".sum").size() >= fileCount, Duration.ofMinutes(10));
   }
 
+  private void denyRequests(String prefix) {
+    failRequests(prefix, ErrorCode.PERMISSION_DENIED, "InvalidAccessKeyId");
+  }
+
   private void failRequests(String prefix) {
+    failRequests(prefix, ErrorCode.UNAVAILABLE, "SlowDown");
+  }
+
+  private void failRequests(String prefix, ErrorCode code, String message) {
     objectStore.setRequestListener(
         request -> {
           if (request.startsWith(prefix)) {
-            throw new StoreException(ErrorCode.UNAVAILABLE, "SlowDown");
+            throw new StoreException(code, message);
           }
         });
   }
