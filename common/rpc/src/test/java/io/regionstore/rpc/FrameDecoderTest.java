@@ -42,7 +42,12 @@ class FrameDecoderTest {
       }
       List<Frame> frames = decodeInRandomChunks(stream, random);
       if (!frames.isEmpty()) {
-        assertThat(stream).as("seed %d", seed).startsWith(encodeFrames(frames));
+        // A flipped bit can turn the version into another supported one.
+        int version = Unpooled.wrappedBuffer(stream).getInt(Integer.BYTES);
+        assertThat(version).as("seed %d", seed).isIn(1, 2, 3);
+        byte[] expectedPrefix = encodeFrames(frames);
+        Unpooled.wrappedBuffer(expectedPrefix).setInt(Integer.BYTES, version);
+        assertThat(stream).as("seed %d", seed).startsWith(expectedPrefix);
       }
     }
   }
