@@ -26,6 +26,7 @@ A checked load with a client of each release ran 31,000 operations through eight
 | A time range is deleted under `expireOnAll` while the clocks are behind | An expired version returned, as in 0.3.0 | The check uses the latest time |
 | A client outlives a power loss of 10 minutes, and its first response is lost | The id was ahead and rejected, so the outcome was unknown. 0.3.0 returns the result | A write after 2 idle minutes makes a lookup first. Admitting such ids would slow the region's writes for the length of the downtime |
 | The only host that has not rebooted starts after the majority | The downtime stayed unconfirmed | The term accepts a late proof |
+| An increment depends on a hidden cell | The error came after 30 s, as an overload | Beyond 2 unconfirmed minutes, the rejection has a flag, and the client reports it after 5 s. A first version flagged every such rejection, and failed a write whose retries outlast a short downtime |
 | An import reads `20270106080000` as milliseconds, or a date in the year 58985 | The cell hid every later write | The row is rejected |
 
 ## Open

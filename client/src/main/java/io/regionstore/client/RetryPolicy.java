@@ -13,6 +13,9 @@ import java.util.OptionalLong;
 
 /** Decides what follows an attempt that was rejected or failed. */
 final class RetryPolicy {
+  /** Outlasts the refusals after a small step of the clocks. A larger one needs an operator. */
+  private static final long CLOCK_CONFIRMATION_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
   private final ClientContext context;
   private final TableRouter router;
 
@@ -30,6 +33,10 @@ final class RetryPolicy {
     String detail = message.isEmpty() ? "" : " (" + message + ")";
     String cause = call.server + " responded with " + rejection.getReason() + detail;
     operations.forEach(operation -> operation.retryCause = cause);
+    if (rejection.getNeedsClockConfirmation()) {
+      operations.forEach(operation -> awaitClockConfirmation(operation, rejection, message));
+      return;
+    }
     switch (rejection.getReason()) {
       case NOT_SERVING -> operations.forEach(operation -> relocate(operation, call.server));
       case STALE_SCHEMA -> operations.forEach(router.locator::awaitLookup);
@@ -79,6 +86,14 @@ final class RetryPolicy {
       } else {
         router.fail(operation, code, cause);
       }
+    }
+  }
+
+  private void awaitClockConfirmation(Operation operation, Rejection rejection, String message) {
+    if (context.timing.getElapsedNanos(operation.startNanos) < CLOCK_CONFIRMATION_TIMEOUT_NANOS) {
+      backOff(List.of(operation), rejection, RetryTiming.MAX_OVERLOAD_BACKOFF_NANOS);
+    } else {
+      router.fail(operation, ErrorCode.UNAVAILABLE, message);
     }
   }
 

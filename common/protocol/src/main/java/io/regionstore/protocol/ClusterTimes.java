@@ -24,6 +24,7 @@ public record ClusterTimes(
       "check the time with 'regionstore clock status', correct the clocks if it is wrong, and run 'regionstore clock confirm --yes'";
 
   private static final long MAX_DRIFT_MICROS = 1_000_000;
+  private static final long MAX_RETRY_WINDOW_MICROS = 120_000_000;
 
   public static ClusterTimes createWithoutSteps(long nowMicros) {
     return new ClusterTimes(nowMicros, nowMicros, nowMicros, nowMicros, nowMicros);
@@ -44,12 +45,19 @@ public record ClusterTimes(
     return isStep(nowMicros - erasureMicros);
   }
 
-  /** Returns the retryable error of a write that would destroy cells which may still be live. */
-  public static StoreException createHiddenCellError(String cause) {
-    return new StoreException(
-        ErrorCode.UNAVAILABLE,
+  /**
+   * Returns the retryable error of a write that would destroy cells which may still be live.
+   *
+   * @param unconfirmedMicros how far the erasure time is behind, which bounds the refusal's
+   *     duration
+   */
+  public static StoreException createHiddenCellError(String cause, long unconfirmedMicros) {
+    String message =
         cause
             + " cells that have expired only by an unconfirmed downtime or step of cluster time: "
-            + CONFIRMATION_ADVICE);
+            + CONFIRMATION_ADVICE;
+    return unconfirmedMicros > MAX_RETRY_WINDOW_MICROS
+        ? new HiddenCellException(message)
+        : new StoreException(ErrorCode.UNAVAILABLE, message);
   }
 }

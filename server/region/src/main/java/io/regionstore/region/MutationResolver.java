@@ -305,7 +305,8 @@ final class MutationResolver {
     byte[] storedCells =
         RowMerger.applyMutations(oldCells, columnMutations, schema, times.erasureMicros());
     if (RowMerger.mayRevealHiddenCell(storedCells, visibleCells, schema)) {
-      throw ClusterTimes.createHiddenCellError("the delete of a time range would reveal");
+      throw ClusterTimes.createHiddenCellError(
+          "the delete of a time range would reveal", times.latestMicros() - times.erasureMicros());
     }
     return storedCells;
   }

@@ -1,5 +1,6 @@
 package io.regionstore.region;
 
+import io.regionstore.protocol.HiddenCellException;
 import io.regionstore.protocol.Rejection;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
@@ -109,7 +110,10 @@ final class Rejections {
           create(Rejection.Reason.INVALID, message).toBuilder()
               .setIsFailedIncrement(exception instanceof IncrementException)
               .build();
-      case UNAVAILABLE -> createOverloaded(message);
+      case UNAVAILABLE ->
+          createOverloaded(message).toBuilder()
+              .setNeedsClockConfirmation(exception instanceof HiddenCellException)
+              .build();
       default -> throw exception;
     };
   }

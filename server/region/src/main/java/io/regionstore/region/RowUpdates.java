@@ -5,7 +5,6 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.CheckAndMutate;
-import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.ColumnSelector;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.Limits;
@@ -68,7 +67,7 @@ final class RowUpdates {
     if (!isMatched
         && !check.getMutationsIfFalse().isEmpty()
         && reader.hasCellAfterCorrection(selection, isMatch)) {
-      throw ClusterTimes.createHiddenCellError("the condition depends on");
+      throw reader.createHiddenCellError("the condition depends on");
     }
     byte[] chosen =
         (isMatched ? check.getMutationsIfTrue() : check.getMutationsIfFalse()).toByteArray();
@@ -100,7 +99,7 @@ final class RowUpdates {
                 selectColumn(cell.getFamilyId(), ByteString.copyFrom(cell.copyQualifier())));
     if (!newestCells.keySet().containsAll(selection.getColumnsList())
         && reader.hasCellAfterCorrection(selection.build(), isHiddenByStep)) {
-      throw ClusterTimes.createHiddenCellError("the increment or append would overwrite");
+      throw reader.createHiddenCellError("the increment or append would overwrite");
     }
     long timestampMicros = assignTimestampMicros.getAsLong();
     for (ModifyRule rule : rules) {

@@ -5,6 +5,7 @@ import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.MutationCursor;
 import io.regionstore.protocol.TableSchema;
+import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.ReadContext;
 import io.regionstore.storage.RegionStore;
 import io.regionstore.storage.row.Retention;
@@ -20,6 +21,10 @@ record UpdateReader(
     TableSchema schema,
     ClusterTimes times,
     ReadContext context) {
+
+  StoreException createHiddenCellError(String cause) {
+    return ClusterTimes.createHiddenCellError(cause, times.nowMicros() - times.erasureMicros());
+  }
 
   byte[] readVisibleCells(CellSelection selection) {
     return store.readRow(key.toByteArray(), selection, schema, times.nowMicros(), context);

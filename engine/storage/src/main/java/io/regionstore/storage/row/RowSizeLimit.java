@@ -82,7 +82,8 @@ public final class RowSizeLimit {
         && !isExceededBy(measureLiveBytes(replacement, schema, times))) {
       throw ClusterTimes.createHiddenCellError(
           "row '%s' would exceed %s with"
-              .formatted(ByteText.format(entry.copyKey()), StorageSettings.MAX_ROW_SIZE.key()));
+              .formatted(ByteText.format(entry.copyKey()), StorageSettings.MAX_ROW_SIZE.key()),
+          times.readMicros() - times.erasureMicros());
     }
     throw new StoreException(
         ErrorCode.INVALID_ARGUMENT,

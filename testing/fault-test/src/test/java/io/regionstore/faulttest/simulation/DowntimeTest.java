@@ -5,6 +5,7 @@ import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.client.ClockInfo;
+import io.regionstore.client.RequestRefusedException;
 import io.regionstore.client.Retention;
 import io.regionstore.client.RowMutation;
 import io.regionstore.faulttest.simulation.Node.Role;
@@ -110,6 +111,17 @@ class DowntimeTest extends ClockScenario {
     killActiveMaster();
 
     assertNothingIsRefused();
+  }
+
+  @Test
+  void refusalNamesCommandBeforeOperationTimeout() {
+    createCounter();
+    restartCluster(DOWNTIME);
+
+    assertThat(script.simulation.awaitFailure(incrementCounter("counter"), Duration.ofSeconds(6)))
+        .isInstanceOf(RequestRefusedException.class)
+        .hasMessageContaining("regionstore clock confirm")
+        .hasMessageNotContaining("OVERLOADED");
   }
 
   @Test
