@@ -51,6 +51,17 @@ public final class RegionStoreSinkTask extends SinkTask {
     session = new Session(client, mapper, buffer, config.getLong(SinkConfig.BUFFER_BYTES));
   }
 
+  /**
+   * Connect pauses a reassigned partition again if it was paused before its revocation. The buffer
+   * may have drained in between, while {@link #put} could not resume that partition.
+   */
+  @Override
+  public void open(Collection<TopicPartition> partitions) {
+    if (!isPaused) {
+      context.resume(partitions.toArray(TopicPartition[]::new));
+    }
+  }
+
   @Override
   public void put(Collection<SinkRecord> records) {
     Session session = requireNonNull(this.session);

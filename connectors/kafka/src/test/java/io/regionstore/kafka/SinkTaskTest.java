@@ -42,6 +42,8 @@ class SinkTaskTest {
   private final RegionStoreSinkTask task = new RegionStoreSinkTask();
   private final Set<TopicPartition> pausedPartitions = new HashSet<>();
   private final Map<String, String> properties = Readings.createProperties(cluster, NAME);
+  private Set<TopicPartition> assignedPartitions = Set.of(PARTITION);
+  private boolean hasPollTimeout;
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws IOException {
@@ -105,6 +107,35 @@ class SinkTaskTest {
     assertThat(client.getTable(NAME).get("outage#" + TIME_MILLIS).orElseThrow().getCells())
         .singleElement()
         .satisfies(cell -> assertThat(cell.getValueAsString()).isEqualTo("3"));
+  }
+
+  @Test
+  void resumesReassignedPartitionAfterBufferDrainsDuringRebalance() throws IOException {
+    cluster.stop();
+    try {
+      properties.put(SinkConfig.BUFFER_BYTES, "1");
+      startTask();
+      task.put(List.of(createRecord(PARTITION, 7, "rebalance", TIME_MILLIS, 1)));
+      assertThat(pausedPartitions).containsExactly(PARTITION);
+    } finally {
+      cluster.start(new ClusterOptions());
+    }
+    task.close(assignedPartitions);
+    assignedPartitions = Set.of();
+    // The task sets a poll timeout only while its buffer has rows.
+    await()
+        .pollInSameThread()
+        .until(
+            () -> {
+              hasPollTimeout = false;
+              task.put(List.of());
+              return !hasPollTimeout;
+            });
+
+    assignedPartitions = Set.of(PARTITION);
+    task.open(assignedPartitions);
+
+    assertThat(pausedPartitions).isEmpty();
   }
 
   @Test
@@ -197,7 +228,7 @@ class SinkTaskTest {
 
     @Override
     public Set<TopicPartition> assignment() {
-      return Set.of(PARTITION);
+      return assignedPartitions;
     }
 
     @Override
@@ -211,7 +242,9 @@ class SinkTaskTest {
     }
 
     @Override
-    public void timeout(long timeoutMillis) {}
+    public void timeout(long timeoutMillis) {
+      hasPollTimeout = true;
+    }
 
     @Override
     public void requestCommit() {}
