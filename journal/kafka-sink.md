@@ -39,7 +39,9 @@ dead-letter topic, and a mapping may store one small field of a large record.
 | Whole value | 101,576, 91,289, 102,487 | 9.0, 9.1, 8.4 µs |
 | Ten fields | 37,950, 54,970, 73,206 | 25.4, 18.7, 14.6 µs |
 
-The rate with fields was still rising, probably because the JIT compiler had to share those CPUs.
+The rate with fields was still rising, probably because the JIT compiler had to share those CPUs. On 7 vCPUs, with 1,500,000 rows,
+whole values reached 106,128, 141,628 and 174,445 rows/s. Fields reached 37,735, 75,453 and 87,264, at 40.6, 23.6 and 22.8 µs per row,
+so that mapping does not hold 80,000 rows/s on this machine. It has not been profiled.
 
 ## Untried
 

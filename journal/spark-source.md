@@ -36,7 +36,15 @@ thousands of rows/s, on 3 vCPUs shared with the cluster, in three alternating ru
 On loopback, the filter halves the rate for small values, and nearly breaks even at 1 KiB. There, the unfiltered read moves 0.5 to 0.8 GB/s,
 which a real network would limit. So each task samples 16 rows, and strips only if their values average 1 KiB. That threshold was not measured over a network.
 
+## Rates
+
+On 3 vCPUs, Spark wrote at 97%, 92% and 89% of the client's rate, and read all columns at 92%, 79% and 85%. docs/spark.md has a later
+series on 7 vCPUs, in which one write and one pruned read missed 70%. The client's own write rate varied from 121,000 to 176,000 rows/s there.
+
 ## Found on the way
+
+A review found that Spark reads an absent cell as 0 if the user's schema declares the field non-nullable, as the schema of a bean with
+a primitive does. The source now makes every field nullable.
 
 The trial of the HBase migration failed with a `NoSuchMethodError`. A second `make dist` in one checkout had shaded its own earlier
 output, whose classes took precedence, so the tarball had an old client. Forcing the creation of both input jars fixed the classes,

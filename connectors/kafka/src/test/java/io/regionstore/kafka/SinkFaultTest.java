@@ -118,6 +118,9 @@ class SinkFaultTest {
                     assertThat(kafka.getTaskStatuses(NAME).findValuesAsText("state"))
                         .hasSize(4)
                         .containsOnly("RUNNING"));
+      } catch (Exception | AssertionError failure) {
+        System.err.println("The worker's log:\n" + kafka.readLog("worker"));
+        throw failure;
       }
     } finally {
       cluster.stop();

@@ -21,6 +21,9 @@ record SourceOptions(
   /** The client's maximum, because a failed task repeats its whole partition. */
   private static final Duration OPERATION_TIMEOUT = Duration.ofMinutes(2);
 
+  /** Every task connects, also while its executor is overloaded or collecting garbage. */
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(30);
+
   static SourceOptions parseOptions(CaseInsensitiveStringMap properties) {
     String layout = properties.getOrDefault("layout", "columns");
     if (!layout.equals("columns") && !layout.equals("cells")) {
@@ -40,6 +43,7 @@ record SourceOptions(
     return RegionStoreClient.connect(
         ClientOptions.forSeeds(seeds)
             .withOperationTimeout(OPERATION_TIMEOUT)
+            .withConnectTimeout(CONNECT_TIMEOUT)
             .withCredential(
                 credentialDirectory == null
                     ? null
