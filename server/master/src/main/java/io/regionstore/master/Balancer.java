@@ -92,6 +92,8 @@ final class Balancer {
 
   private void balanceServers() {
     if (!term.getSetting(MasterSettings.BALANCER_ENABLED)) {
+      // No sample would end a demotion, and placement would avoid that server forever.
+      monitor.listJoinedServers().forEach(server -> server.weight.resetWeight());
       return;
     }
     slowServerDetector.updateWeights(mover.listMovingServerIds());

@@ -72,6 +72,12 @@ final class ServerWeight {
     return isDemoted && isOutlier;
   }
 
+  /** Ends a demotion or a slow start. */
+  void resetWeight() {
+    value = 1;
+    isDemoted = false;
+  }
+
   /** Makes a new process take load gradually. */
   void beginSlowStart() {
     value = 0;

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.client.Scan;
+import io.regionstore.master.MasterSettings;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.runtime.Futures;
 import io.regionstore.simulation.NetworkRule;
@@ -59,6 +60,21 @@ class BalancerTest {
     runForSeconds(8);
     assertThat(countRegions()).isZero();
     assertGradualGrowth();
+  }
+
+  @Test
+  void formerlySlowServerTakesRegionsWhileBalancerIsDisabled() {
+    startLoad(REGION_COUNT);
+    pauseRepeatedly(List.of(server), 10);
+    assertThat(countRegions()).isZero();
+
+    script.cluster.changeSetting(MasterSettings.BALANCER_ENABLED, "false");
+    runForSeconds(60);
+    servers.getLast().losePower();
+    runForSeconds(10);
+
+    assertThat(countRegions()).isPositive();
+    assertThat(script.cluster.getActiveMaster().readGauge("balancer.slow.shards")).isZero();
   }
 
   @Test

@@ -15,6 +15,7 @@ import io.regionstore.region.RegionSettings;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.ClusterTransport;
 import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.Setting;
 import io.regionstore.runtime.Settings;
 import io.regionstore.simulation.SimulatedDisk.FailureMode;
 import io.regionstore.simulation.SimulatedProcess;
@@ -37,6 +38,7 @@ final class SimulatedCluster {
   private final Settings settings;
   private final SimulatedObjectStore objectStore = new SimulatedObjectStore();
   private final List<Node> nodes = new ArrayList<>();
+  private Settings currentSettings;
 
   /** Starts all servers, with {@code fixedSettings} in place of the seed's choices. */
   SimulatedCluster(Simulation simulation, Map<String, String> fixedSettings) {
@@ -47,7 +49,8 @@ final class SimulatedCluster {
     this.simulation = simulation;
     var values = new HashMap<>(chooseSettings().values());
     values.putAll(fixedSettings);
-    this.settings = new Settings(values);
+    this.currentSettings = new Settings(values);
+    this.settings = Settings.createView(() -> currentSettings);
     simulation.getNetwork().setLatency(Duration.ofNanos(choose(30_000, 100_000, 1_000_000)));
     simulation.getCoordination().setLatency(Duration.ofNanos(choose(200_000, 2_000_000)));
     // A real store creates this record with its first session.
@@ -68,6 +71,11 @@ final class SimulatedCluster {
 
   SimulatedObjectStore getObjectStore() {
     return objectStore;
+  }
+
+  /** Changes a live setting in every process. */
+  void changeSetting(Setting<?> setting, String text) {
+    currentSettings = currentSettings.withValue(setting, text);
   }
 
   Settings getSettings() {
