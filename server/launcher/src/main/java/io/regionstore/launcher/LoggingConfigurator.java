@@ -9,6 +9,7 @@ import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import ch.qos.logback.core.spi.FilterReply;
+import io.regionstore.rpc.AuditLog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.Marker;
@@ -24,9 +25,13 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
   /** Called by Logback's service loader. */
   public LoggingConfigurator() {}
 
-  /** Sets the level of this project's loggers. Libraries keep logging warnings and errors only. */
+  /**
+   * Sets the level of this project's loggers. Libraries keep logging warnings and errors only, and
+   * the audit log every request.
+   */
   static void setLevel(String levelName) {
     if (LoggerFactory.getLogger("io.regionstore") instanceof ch.qos.logback.classic.Logger logger) {
+      logger.getLoggerContext().getLogger(AuditLog.class).setLevel(Level.INFO);
       logger.setLevel(Level.toLevel(levelName));
     }
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.region.RegionSettings;
+import io.regionstore.rpc.AuditLog;
 import io.regionstore.runtime.Settings;
 import io.regionstore.storage.StorageSettings;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.slf4j.LoggerFactory;
 
 class LiveSettingsTest {
   private static final String RATE_KEY = StorageSettings.COMPACTION_RATE.key();
@@ -36,6 +38,17 @@ class LiveSettingsTest {
 
     assertThat(derived.get(StorageSettings.COMPACTION_RATE)).isEqualTo(3 << 20);
     assertThat(derived.get(RegionSettings.AUTOMATIC_COMPACTION)).isTrue();
+  }
+
+  @Test
+  void logLevelDoesNotApplyToAuditLog() {
+    settings.applyValues(Map.of("server.log-level", "error"));
+    try {
+      assertThat(LoggerFactory.getLogger(LiveSettings.class).isWarnEnabled()).isFalse();
+      assertThat(LoggerFactory.getLogger(AuditLog.class).isInfoEnabled()).isTrue();
+    } finally {
+      settings.applyValues(Map.of());
+    }
   }
 
   @Test
