@@ -9,6 +9,8 @@ import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.PeriodicTasks;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
@@ -19,6 +21,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
@@ -52,8 +55,9 @@ public final class AccessControl {
 
   private volatile IntPredicate isFencedMethod = _ -> false;
 
-  /** Confined to the event loop. */
+  // Confined to the event loop.
   private @Nullable PolicyCopies localCopies;
+  private @Nullable Transport copyTransport;
 
   public AccessControl(
       Environment environment, Settings settings, Credential credential, CoordinationStore store) {
@@ -78,8 +82,64 @@ public final class AccessControl {
   }
 
   /** See {@link PolicyReader#refreshForRequest}. */
-  public CompletableFuture<Void> refreshForRequest(Duration timeout) {
+  CompletableFuture<Void> refreshForRequest(Duration timeout) {
     return reader.refreshForRequest(timeout);
+  }
+
+  /**
+   * Precedes the check of a call that requires {@code right} on all tables and must work without a
+   * quorum. It refreshes the policy. If that is slow, it reads the coordinators' copies, and fails
+   * with {@code UNAVAILABLE} if one lacks the right, since that copy may be the outdated one.
+   *
+   * @return false if neither source responded within {@code timeout}, so that a revocation may be
+   *     unknown
+   */
+  public CompletableFuture<Boolean> checkRevocation(Caller caller, Right right, Duration timeout) {
+    if (!(caller instanceof Caller.Client client)) {
+      return CompletableFuture.completedFuture(true);
+    }
+    CompletableFuture<Void> read = reader.refreshForRequest(timeout);
+    Duration copyDelay = timeout.dividedBy(3);
+    EventLoop loop = environment.getEventLoop();
+    CompletableFuture<Boolean> copyCheck =
+        Futures.invokeOn(
+            loop,
+            () ->
+                Futures.sleep(loop, copyDelay)
+                    .thenCompose(
+                        _ ->
+                            read.state() == Future.State.SUCCESS
+                                ? CompletableFuture.completedFuture(true)
+                                : checkCopies(client.getName(), right, timeout.minus(copyDelay))));
+    return read.thenApply(_ -> true).exceptionallyCompose(_ -> copyCheck);
+  }
+
+  private CompletableFuture<Boolean> checkCopies(String clientName, Right right, Duration timeout) {
+    Snapshot current = snapshot;
+    if (current == null || copyTransport == null) {
+      // Without a snapshot, getRecoveryRights uses the copies itself.
+      return CompletableFuture.completedFuture(current == null);
+    }
+    return PolicyCopies.fetchUnrevokedGrants(
+            copyTransport,
+            settings.get(CoordinatorSettings.COORDINATORS),
+            current.policy(),
+            timeout)
+        .thenApply(
+            grants -> {
+              grants.ifPresent(policy -> checkCopiedRight(policy, clientName, right));
+              return grants.isPresent();
+            });
+  }
+
+  private static void checkCopiedRight(Policy policy, String clientName, Right right) {
+    ClientRights rights = createSnapshot(policy).rightsByClientName().get(clientName);
+    if (rights == null || !rights.hasRight(right, ClientRights.ALL_TABLES)) {
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE,
+          "permission denied: client '%s' lacks the %s right on all tables ('*'), according to a coordinator's copy of the rights"
+              .formatted(clientName, Policies.formatRight(right)));
+    }
   }
 
   /**
@@ -96,6 +156,7 @@ public final class AccessControl {
 
   /** Reads the coordinators' copies until the policy itself has been read. Called on the loop. */
   public void startFetchingPolicyCopies(Transport transport) {
+    copyTransport = transport;
     PeriodicTasks.repeatWithDelay(
         environment.getEventLoop(),
         "fetching the copies of the rights",

@@ -224,9 +224,29 @@ final class ClientGuard implements CallGuard {
     if (!needsPolicyRead(methodId)) {
       return null;
     }
-    return RECOVERY_METHOD_IDS.contains(methodId)
-        ? Futures.awaitEnd(client.accessControl().refreshForRequest(RECOVERY_READ_TIMEOUT))
-        : client.accessControl().refreshForRequest(POLICY_READ_TIMEOUT);
+    AccessControl accessControl = client.accessControl();
+    if (!RECOVERY_METHOD_IDS.contains(methodId)) {
+      return accessControl.refreshForRequest(POLICY_READ_TIMEOUT);
+    }
+    if (methodId == DataMethods.GET_CLUSTER_INFO.id()) {
+      return Futures.awaitEnd(accessControl.refreshForRequest(RECOVERY_READ_TIMEOUT));
+    }
+    return methodId == AdminMethods.DECLARE_NODE_LOST.id()
+        ? accessControl
+            .checkRevocation(client, Right.ADMIN, POLICY_READ_TIMEOUT)
+            .thenAccept(ClientGuard::checkVerified)
+        : accessControl
+            .checkRevocation(client, Right.ADMIN, RECOVERY_READ_TIMEOUT)
+            .thenRun(() -> {});
+  }
+
+  /** A declaration can lose data, so it never runs under grants that may be revoked. */
+  private static void checkVerified(boolean isVerified) {
+    if (!isVerified) {
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE,
+          "no majority of the coordinators responds, so the client's rights cannot be verified: start them, or use a server credential");
+    }
   }
 
   /**

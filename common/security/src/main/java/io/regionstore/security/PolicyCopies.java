@@ -21,17 +21,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The copy of the policy that each coordinator keeps in a file, outside ZooKeeper. It lets an
- * operator diagnose and unblock a cluster that has had no quorum since its restart.
+ * operator diagnose and unblock a cluster that has had no quorum since its restart, and shows a
+ * revocation to a process whose session is stalled.
  *
  * <p>The file holds one {@link Policy} message, with its format version. It has no checksum,
  * because a grant counts only if at least two copies have it.
  */
 final class PolicyCopies {
-  /** Fails if the coordinator has no copy. */
+  /** Fails with {@code NOT_FOUND} if the coordinator has no copy. */
   static final RpcMethod<Empty, Policy> GET_POLICY_COPY =
       RpcMethod.ofProtobuf(
           453, "GetPolicyCopy", TrafficClass.CONTROL, Empty.parser(), Policy.parser());
@@ -69,7 +71,29 @@ final class PolicyCopies {
    */
   static CompletableFuture<Optional<Policy>> fetchCommonGrants(
       Transport transport, List<Address> coordinators) {
-    return callCoordinators(transport, coordinators, GET_POLICY_COPY);
+    return callCoordinators(
+        coordinators,
+        address ->
+            transport.call(address, GET_POLICY_COPY, Empty.getDefaultInstance(), CALL_TIMEOUT));
+  }
+
+  /**
+   * As {@link #fetchCommonGrants}, within {@code timeout}. A coordinator that has lost its disk
+   * counts with {@code lastPolicy}, because its wait for another one may have to be ended by a
+   * declaration.
+   */
+  static CompletableFuture<Optional<Policy>> fetchUnrevokedGrants(
+      Transport transport, List<Address> coordinators, Policy lastPolicy, Duration timeout) {
+    return callCoordinators(
+        coordinators,
+        address ->
+            transport
+                .call(address, GET_POLICY_COPY, Empty.getDefaultInstance(), timeout)
+                .exceptionallyCompose(
+                    failure ->
+                        StoreException.getCode(failure) == ErrorCode.NOT_FOUND
+                            ? CompletableFuture.completedFuture(lastPolicy)
+                            : CompletableFuture.failedFuture(failure)));
   }
 
   /**
@@ -77,7 +101,11 @@ final class PolicyCopies {
    * #fetchCommonGrants} then returns no grant that the policy lacks.
    */
   static CompletableFuture<Void> refreshMajority(Transport transport, List<Address> coordinators) {
-    return callCoordinators(transport, coordinators, REFRESH_POLICY_COPY)
+    return callCoordinators(
+            coordinators,
+            address ->
+                transport.call(
+                    address, REFRESH_POLICY_COPY, Empty.getDefaultInstance(), CALL_TIMEOUT))
         .thenAccept(
             policy -> {
               if (policy.isEmpty()) {
@@ -88,16 +116,12 @@ final class PolicyCopies {
   }
 
   private static CompletableFuture<Optional<Policy>> callCoordinators(
-      Transport transport, List<Address> coordinators, RpcMethod<Empty, Policy> method) {
+      List<Address> coordinators, Function<Address, CompletableFuture<Policy>> call) {
     var copies = new ArrayList<Policy>();
     List<CompletableFuture<Void>> calls =
         coordinators.stream()
             .map(CoordinatorSettings::getRpcAddress)
-            .map(
-                address ->
-                    transport
-                        .call(address, method, Empty.getDefaultInstance(), CALL_TIMEOUT)
-                        .thenAccept(copies::add))
+            .map(address -> call.apply(address).thenAccept(copies::add))
             .toList();
     return Futures.awaitEnd(Futures.awaitAll(calls))
         .thenApply(
@@ -138,6 +162,9 @@ final class PolicyCopies {
         environment,
         () -> {
           checkDirectory();
+          if (Files.notExists(file)) {
+            throw new StoreException(ErrorCode.NOT_FOUND, file + " does not exist");
+          }
           return Policies.decodePolicy(Files.readAllBytes(file));
         });
   }

@@ -18,8 +18,10 @@ import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.DeclareNodeLostRequest;
 import io.regionstore.protocol.DeleteRangeRequest;
 import io.regionstore.protocol.DropTableRequest;
+import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.MultiScanRequest;
+import io.regionstore.protocol.OperatorMethods;
 import io.regionstore.protocol.ReadSnapshotFileRequest;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.UpdateRequest;
@@ -91,7 +93,9 @@ class AccessControlTest {
 
   @Test
   void everyPublicMethodHasRule() throws IllegalAccessException {
-    for (Class<?> type : List.of(DataMethods.class, AdminMethods.class, BackupMethods.class)) {
+    for (Class<?> type :
+        List.of(
+            DataMethods.class, AdminMethods.class, BackupMethods.class, OperatorMethods.class)) {
       for (Field field : type.getFields()) {
         if (field.get(null) instanceof RpcMethod<?, ?> method) {
           assertThat(ClientGuard.hasRule(method.id()))
@@ -219,6 +223,38 @@ class AccessControlTest {
   }
 
   @Test
+  void policyCopiesShowRevocationToStalledSession() {
+    Policy adminPolicy = grantAdminRightAndStallSession();
+    servePolicyCopy("first:1", adminPolicy);
+    servePolicyCopy("second:1", Policies.INITIAL);
+
+    assertThat(findDeclarationDenial()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(findDenial(AdminMethods.LIST_NODES, Empty.getDefaultInstance()))
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void minorityOfCoordinatorsAllowsListingButNoDeclaration() {
+    Policy adminPolicy = grantAdminRightAndStallSession();
+    servePolicyCopy("first:1", adminPolicy);
+    assertThat(findDenial(AdminMethods.LIST_NODES, Empty.getDefaultInstance())).isNull();
+    assertThat(findDeclarationDenial()).isEqualTo(ErrorCode.UNAVAILABLE);
+
+    servePolicyCopy("second:1", adminPolicy);
+    assertThat(findDeclarationDenial()).isNull();
+  }
+
+  @Test
+  void coordinatorWithEmptyDiskCountsForDeclaration(@TempDir Path emptyDirectory) {
+    servePolicyCopy("first:1", grantAdminRightAndStallSession());
+    ProcessContext coordinator = startCoordinator("second:1");
+    var copies = new PolicyCopies(coordinator.environment(), emptyDirectory);
+    coordinator.transport().serve(PolicyCopies.GET_POLICY_COPY, _ -> copies.readCopy());
+
+    assertThat(findDeclarationDenial()).isNull();
+  }
+
+  @Test
   void declaringNodeLostRequiresAdminOnAllTables() {
     grantRight("first", Right.ADMIN);
     assertThat(findDeclarationDenial()).isEqualTo(ErrorCode.PERMISSION_DENIED);
@@ -304,13 +340,25 @@ class AccessControlTest {
         .containsExactly(ALL_TABLES, "a", "b", "c");
   }
 
-  private void servePolicyCopy(String coordinatorAddress, Policy policy) {
-    simulation
+  private Policy grantAdminRightAndStallSession() {
+    grantRight(ALL_TABLES, Right.ADMIN);
+    Policy policy = awaitOnLoop(store::readPolicy);
+    accessControl.startFetchingPolicyCopies(context.transport());
+    simulation.getCoordination().setAvailable(false);
+    return policy;
+  }
+
+  private ProcessContext startCoordinator(String coordinatorAddress) {
+    return simulation
         .startProcess(
             coordinatorAddress,
             CoordinatorSettings.getRpcAddress(Address.parse(coordinatorAddress)),
             context.settings())
-        .getContext()
+        .getContext();
+  }
+
+  private void servePolicyCopy(String coordinatorAddress, Policy policy) {
+    startCoordinator(coordinatorAddress)
         .transport()
         .serve(PolicyCopies.GET_POLICY_COPY, _ -> completedFuture(policy));
     simulation.runFor(Duration.ofSeconds(5));

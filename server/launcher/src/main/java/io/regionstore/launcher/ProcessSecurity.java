@@ -136,7 +136,7 @@ final class ProcessSecurity {
       accessControl.setFencedMethods(DataMethods::isDataMethod);
     } else if (service instanceof Master master) {
       master.setPolicyRefresher(accessControl.getRefresher());
-      accessControl.setFencedMethods(_ -> master.isActive());
+      accessControl.setFencedMethods(master::isFencedMethod);
     }
   }
 

@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -39,6 +40,7 @@ import java.util.function.Consumer;
 public final class Master implements Service {
   private final ProcessContext context;
   private final MasterElection election;
+  private final Set<Integer> termMethodIds = ConcurrentHashMap.newKeySet();
   private StorageProvider storageProvider = StorageProvider.NONE;
 
   public Master(ProcessContext context) {
@@ -202,8 +204,12 @@ public final class Master implements Service {
     election.setPolicyRefresher(policyRefresher);
   }
 
-  public boolean isActive() {
-    return election.findActiveMaster() != null;
+  /**
+   * Returns whether the present term handles {@code methodId}, so that a successor's fence fails
+   * the call. Other services of this process, such as that of the settings, outlive a term.
+   */
+  public boolean isFencedMethod(int methodId) {
+    return election.findActiveMaster() != null && termMethodIds.contains(methodId);
   }
 
   /** Returns the address of the active master, which may be this one. */
@@ -266,6 +272,7 @@ public final class Master implements Service {
 
   private <Q, R> void serveIfActive(
       RpcMethod<Q, R> method, BiFunction<ActiveMaster, Q, CompletableFuture<R>> handler) {
+    termMethodIds.add(method.id());
     context.transport().serve(method, request -> invokeIfActive(method, handler, request));
   }
 

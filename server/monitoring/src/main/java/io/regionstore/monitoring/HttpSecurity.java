@@ -18,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
@@ -58,24 +59,25 @@ final class HttpSecurity {
     try {
       var certificate = (X509Certificate) exchange.getSSLSession().getPeerCertificates()[0];
       Caller caller = accessControl.identifyCaller(certificate);
-      // No change of rights waits for this port. Without a quorum, the last policy applies.
-      Futures.awaitEnd(accessControl.refreshForRequest(POLICY_READ_TIMEOUT)).join();
-      if (sensitivity == Sensitivity.METRICS) {
-        caller.getRecoveryRights().checkRight(Right.READ, ClientRights.ALL_TABLES);
-      } else {
-        caller.getRights().checkRight(Right.ADMIN, ClientRights.ALL_TABLES);
-      }
+      // No change of rights waits for this port. Without a majority of the coordinators, the last
+      // policy applies.
+      boolean isMetrics = sensitivity == Sensitivity.METRICS;
+      Right right = isMetrics ? Right.READ : Right.ADMIN;
+      accessControl.checkRevocation(caller, right, POLICY_READ_TIMEOUT).join();
+      (isMetrics ? caller.getRecoveryRights() : caller.getRights())
+          .checkRight(right, ClientRights.ALL_TABLES);
       return Optional.empty();
     } catch (SSLPeerUnverifiedException noCertificate) {
       return Optional.of(Response.ofText(401, "this path requires a client certificate"));
-    } catch (StoreException denial) {
+    } catch (StoreException | CompletionException denial) {
       int status =
-          switch (denial.getCode()) {
+          switch (StoreException.getCode(denial)) {
             case UNAUTHENTICATED -> 401;
             case PERMISSION_DENIED -> 403;
             default -> 503;
           };
-      return Optional.of(Response.ofText(status, String.valueOf(denial.getMessage())));
+      return Optional.of(
+          Response.ofText(status, String.valueOf(Futures.unwrap(denial).getMessage())));
     }
   }
 }

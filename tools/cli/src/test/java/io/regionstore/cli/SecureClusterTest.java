@@ -27,19 +27,24 @@ import io.regionstore.launcher.ProcessStatus;
 import io.regionstore.launcher.Role;
 import io.regionstore.launcher.Signal;
 import io.regionstore.protocol.AdminMethods;
+import io.regionstore.protocol.ChangeSettingsRequest;
 import io.regionstore.protocol.CloneSnapshotRequest;
+import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.LocateResponse;
+import io.regionstore.protocol.OperatorMethods;
 import io.regionstore.protocol.ReadSnapshotRequest;
 import io.regionstore.protocol.SnapshotHandle;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Credential;
+import io.regionstore.rpc.NettyRuntime;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.TrafficClass;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.SocketException;
@@ -49,6 +54,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
@@ -244,6 +251,57 @@ class SecureClusterTest {
         channel ->
             assertThatThrownBy(() -> readTable(channel, "shared"))
                 .hasMessageStartingWith("PERMISSION_DENIED"));
+  }
+
+  @Test
+  void revocationAppliesToSettingsAtPausedMaster() throws IOException {
+    cluster.createClient("tuner", "* admin");
+    Path credentialDirectory = cluster.getClientDirectory("tuner");
+    ClusterInfo info =
+        cluster
+            .callAs(
+                credentialDirectory,
+                cluster.getAddresses(Role.REGION_SERVER).getFirst(),
+                DataMethods.GET_CLUSTER_INFO,
+                Empty.getDefaultInstance())
+            .join();
+    Address master = Address.parse(info.getMasterAddress());
+    String masterName =
+        cluster.getProcesses().listProcesses().stream()
+            .filter(process -> process.address().equals(master))
+            .findFirst()
+            .orElseThrow()
+            .name();
+    try (var runtime = NettyRuntime.create("test", 1, 1)) {
+      runtime.callWithTls(Credential.load(credentialDirectory));
+      Function<String, CompletableFuture<?>> moveLimitSetter =
+          value ->
+              Futures.invokeOn(
+                  runtime.getEnvironment().getEventLoop(),
+                  () ->
+                      runtime
+                          .getTransport()
+                          .call(
+                              master,
+                              OperatorMethods.CHANGE_SETTINGS.withClusterId(info.getClusterId()),
+                              ChangeSettingsRequest.newBuilder()
+                                  .putNewSettings("master.balancer-max-moves", value)
+                                  .build(),
+                              SecureTestCluster.TIMEOUT));
+      moveLimitSetter.apply("255").join();
+
+      CompletableFuture<?> revokedChange;
+      cluster.getProcesses().signalProcess(masterName, Signal.STOP);
+      try {
+        cluster.executeAs("admin", "security revoke tuner").expectSuccess();
+        revokedChange = moveLimitSetter.apply("7");
+      } finally {
+        cluster.getProcesses().signalProcess(masterName, Signal.CONT);
+      }
+
+      assertThatThrownBy(revokedChange::join).hasMessageContaining("rights");
+    }
+    assertThat(cluster.executeAs("admin", "settings list").expectSuccess()).contains("255");
   }
 
   @Test
