@@ -37,7 +37,7 @@ public final class NodeMethods {
   /** A region server asks the master for its shares of the rate limits. */
   public static final RpcMethod<LimitDemands, LimitShares> ALLOCATE_LIMIT_SHARES =
       RpcMethod.ofProtobuf(
-          453,
+          455,
           "AllocateLimitShares",
           TrafficClass.CONTROL,
           LimitDemands.parser(),
