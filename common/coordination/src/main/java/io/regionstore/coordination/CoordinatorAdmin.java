@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -56,29 +57,40 @@ public final class CoordinatorAdmin {
       List<String> awaitedNames) {}
 
   private final Transport transport;
-  private final List<Address> addresses;
+  private final Supplier<List<Address>> addressSupplier;
 
   /** {@code addresses} is the value of {@link CoordinatorSettings#COORDINATORS}. */
   public CoordinatorAdmin(Transport transport, List<Address> addresses) {
+    this(transport, () -> addresses);
+  }
+
+  /** {@code addressSupplier} returns the current value of that setting. */
+  public CoordinatorAdmin(Transport transport, Supplier<List<Address>> addressSupplier) {
     this.transport = transport;
-    this.addresses = List.copyOf(addresses);
+    this.addressSupplier = addressSupplier;
   }
 
   /** Returns every member, in the configured order. A failed call makes a member unreachable. */
   public CompletableFuture<List<Member>> listMembers() {
+    List<Address> addresses = addressSupplier.get();
     return Futures.collectAll(
-            addresses.stream().map(address -> fetchReport(address, REPORT_TIMEOUT)).toList())
+            addresses.stream()
+                .map(address -> fetchReport(address, addresses.size(), REPORT_TIMEOUT))
+                .toList())
         .thenApply(
             reports ->
                 IntStream.range(0, addresses.size())
-                    .mapToObj(index -> describeMember(index, reports))
+                    .mapToObj(index -> describeMember(index, addresses, reports))
                     .toList());
   }
 
   /** Returns whether a member responds within {@code timeout} that it is in a quorum. */
   public CompletableFuture<Boolean> hasServingMember(Duration timeout) {
+    List<Address> addresses = addressSupplier.get();
     return Futures.collectAll(
-            addresses.stream().map(address -> fetchReport(address, timeout)).toList())
+            addresses.stream()
+                .map(address -> fetchReport(address, addresses.size(), timeout))
+                .toList())
         .thenApply(
             reports ->
                 reports.stream().flatMap(Optional::stream).anyMatch(MemberReport::getIsServing));
@@ -99,7 +111,8 @@ public final class CoordinatorAdmin {
   private CompletableFuture<Void> declareLost(String name, List<Member> members) {
     List<Member> reachableMembers = members.stream().filter(Member::isReachable).toList();
     if (reachableMembers.isEmpty()) {
-      return Futures.fail(ErrorCode.UNAVAILABLE, "no coordinator of " + addresses + " responds");
+      return Futures.fail(
+          ErrorCode.UNAVAILABLE, "no coordinator of " + addressSupplier.get() + " responds");
     }
     MemberRequest request =
         MemberRequest.newBuilder()
@@ -134,7 +147,8 @@ public final class CoordinatorAdmin {
             .toList());
   }
 
-  private CompletableFuture<Optional<MemberReport>> fetchReport(Address address, Duration timeout) {
+  private CompletableFuture<Optional<MemberReport>> fetchReport(
+      Address address, int memberCount, Duration timeout) {
     return transport
         .call(
             CoordinatorSettings.getRpcAddress(address),
@@ -142,15 +156,15 @@ public final class CoordinatorAdmin {
             Empty.getDefaultInstance(),
             timeout)
         .thenApply(
-            report ->
-                Optional.of(report).filter(_ -> report.getMemberNamesCount() == addresses.size()))
+            report -> Optional.of(report).filter(_ -> report.getMemberNamesCount() == memberCount))
         .exceptionally(_ -> Optional.empty());
   }
 
-  private Member describeMember(int index, List<Optional<MemberReport>> reports) {
+  private Member describeMember(
+      int index, List<Address> addresses, List<Optional<MemberReport>> reports) {
     MemberReport ownReport = reports.get(index).orElse(MemberReport.getDefaultInstance());
     return new Member(
-        resolveName(index, reports),
+        resolveName(index, addresses, reports),
         addresses.get(index),
         reports.get(index).isPresent(),
         ownReport.getIsServing(),
@@ -158,11 +172,12 @@ public final class CoordinatorAdmin {
             .flatMap(Optional::stream)
             .anyMatch(report -> report.getLostIndexesList().contains(index)),
         ownReport.getAwaitedIndexesList().stream()
-            .map(awaitedIndex -> resolveName(awaitedIndex, reports))
+            .map(awaitedIndex -> resolveName(awaitedIndex, addresses, reports))
             .toList());
   }
 
-  private String resolveName(int index, List<Optional<MemberReport>> reports) {
+  private String resolveName(
+      int index, List<Address> addresses, List<Optional<MemberReport>> reports) {
     return Stream.concat(Stream.of(reports.get(index)), reports.stream())
         .flatMap(Optional::stream)
         .map(report -> report.getMemberNames(index))

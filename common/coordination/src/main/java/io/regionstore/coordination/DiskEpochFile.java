@@ -106,8 +106,7 @@ final class DiskEpochFile {
                     .setMemberIndex(ensemble.ownIndex())
                     .addAllKnownDiskEpochs(Collections.nCopies(ensemble.getMemberCount(), 0L))
                     .build());
-    if (record.getMemberIndex() != ensemble.ownIndex()
-        || record.getKnownDiskEpochsCount() != ensemble.getMemberCount()) {
+    if (record.getMemberIndex() != ensemble.ownIndex()) {
       throw new StoreException(
           ErrorCode.INVALID_ARGUMENT,
           "%s belongs to coordinator %d of %d, but this is coordinator %d of %d"
@@ -120,8 +119,9 @@ final class DiskEpochFile {
     }
     DiskEpochRecord.Builder builder = record.toBuilder();
     if (builder.getMemberNamesCount() == 0) {
-      builder.addAllMemberNames(Collections.nCopies(ensemble.getMemberCount(), ""));
+      builder.addAllMemberNames(Collections.nCopies(builder.getKnownDiskEpochsCount(), ""));
     }
+    EnsembleGrowth.resizeRecord(builder, ensemble.getMemberCount());
     builder.setMemberNames(ensemble.ownIndex(), ownName);
     if (builder.getIdentity().equals(EnsembleIdentity.getDefaultInstance())) {
       builder.getIdentityBuilder().setClusterId(clusterIdReader.get());
@@ -281,7 +281,7 @@ final class DiskEpochFile {
     return Futures.awaitEnd(lastUpdate);
   }
 
-  private static boolean isLostDiskEpoch(long diskEpoch) {
+  static boolean isLostDiskEpoch(long diskEpoch) {
     return diskEpoch > 0 && diskEpoch % LOST_DISK_EPOCH_STEP == 0;
   }
 

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -46,10 +47,11 @@ final class SessionProvider {
 
   private final EventLoop loop;
   private final RandomGenerator random;
-  private final List<Address> members;
+  private final Supplier<List<Address>> memberSupplier;
   private final Duration checkInterval;
   private final ClusterIdCheck clusterIdCheck;
   private final Map<Integer, ZooKeeperSession> candidatesByMemberIndex = new HashMap<>();
+  private List<Address> members;
   private @Nullable ZooKeeperSession session;
 
   /** The next session, while a call waits for it. */
@@ -64,10 +66,12 @@ final class SessionProvider {
   private int failureCount;
   private int timeoutCount;
 
-  SessionProvider(Environment environment, List<Address> members, Duration checkInterval) {
+  SessionProvider(
+      Environment environment, Supplier<List<Address>> memberSupplier, Duration checkInterval) {
     this.loop = environment.getEventLoop();
     this.random = environment.getRandom();
-    this.members = List.copyOf(members);
+    this.memberSupplier = memberSupplier;
+    this.members = memberSupplier.get();
     this.checkInterval = checkInterval;
     this.clusterIdCheck = new ClusterIdCheck(random);
     hedgePauseEndNanos = loop.getMonotonicNanos();
@@ -106,6 +110,7 @@ final class SessionProvider {
 
   /** Opens a candidate on the next member that has no session, if there is one. */
   private void openCandidate() {
+    members = memberSupplier.get();
     if (lastMemberIndex < 0) {
       lastMemberIndex = random.nextInt(members.size());
     }

@@ -59,16 +59,26 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
   private @Nullable CompletableFuture<ZooKeeperSession> nextBarrier;
 
   ZooKeeperStore(Environment environment, List<Address> members, Duration checkInterval) {
+    this(environment, () -> members, checkInterval);
+  }
+
+  private ZooKeeperStore(
+      Environment environment, Supplier<List<Address>> memberSupplier, Duration checkInterval) {
     this.environment = environment;
-    this.sessions = new SessionProvider(environment, members, checkInterval);
+    this.sessions = new SessionProvider(environment, memberSupplier, checkInterval);
   }
 
   /** Returns at once, on any thread. Calls wait for the connection. */
   public static ZooKeeperStore connect(Environment environment, List<Address> members) {
-    if (members.isEmpty()) {
+    return connect(environment, () -> members);
+  }
+
+  /** Opens each session on one of the members that {@code memberSupplier} returns at that time. */
+  static ZooKeeperStore connect(Environment environment, Supplier<List<Address>> memberSupplier) {
+    if (memberSupplier.get().isEmpty()) {
       throw new StoreException(ErrorCode.INVALID_ARGUMENT, "the list of coordinators is empty");
     }
-    return new ZooKeeperStore(environment, members, RESPONSIVENESS_CHECK_INTERVAL);
+    return new ZooKeeperStore(environment, memberSupplier, RESPONSIVENESS_CHECK_INTERVAL);
   }
 
   @Override

@@ -19,15 +19,6 @@ class DeploymentCheckTest extends EnsembleFixture {
     assertThat(readDeploymentId()).isNotEqualTo(originalId);
   }
 
-  private void moveMembers(int... indexes) {
-    ensemble.stopMembers(0, 1, 2);
-    for (int index : indexes) {
-      ensemble.assignNewAddress(index);
-    }
-    ensemble.replaceClient();
-    formEnsemble();
-  }
-
   private long readDeploymentId() {
     var stored = ensemble.callUntilDefinite(store -> store.read(DeploymentCheck.PATH));
     return DeploymentCheck.parseRecord(stored.orElseThrow()).getDeploymentId();

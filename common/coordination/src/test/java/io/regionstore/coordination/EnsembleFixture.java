@@ -41,6 +41,16 @@ abstract class EnsembleFixture {
     ensemble.waitUntilAllServe();
   }
 
+  /** Restarts all members, those of {@code indexes} at new addresses. */
+  void moveMembers(int... indexes) {
+    ensemble.stopMembers(0, 1, 2);
+    for (int index : indexes) {
+      ensemble.assignNewAddress(index);
+    }
+    ensemble.replaceClient();
+    formEnsemble();
+  }
+
   /** Stops the members, and returns when all others have pinned their quorum. */
   void stopAndExclude(int... indexes) {
     ensemble.stopMembers(indexes);

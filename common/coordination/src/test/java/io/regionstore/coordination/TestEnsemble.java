@@ -89,6 +89,15 @@ final class TestEnsemble implements AutoCloseable {
     assignAddress(index, new Address("127.0.0.1", LocalPorts.reservePorts(PORTS_PER_MEMBER)));
   }
 
+  /** Appends new addresses, or removes the last. Applies to the members that start afterwards. */
+  void setMemberCount(int memberCount) {
+    while (addresses.size() < memberCount) {
+      addresses.add(new Address("127.0.0.1", LocalPorts.reservePorts(PORTS_PER_MEMBER)));
+    }
+    addresses.subList(memberCount, addresses.size()).clear();
+    setSetting(CoordinatorSettings.COORDINATORS, new Ensemble(addresses, 0).formatMembers());
+  }
+
   void assignAddress(int index, Address address) {
     addresses.set(index, address);
     setSetting(CoordinatorSettings.COORDINATORS, new Ensemble(addresses, 0).formatMembers());

@@ -159,7 +159,7 @@ class ZooKeeperStoreTest {
       var sessions =
           new SessionProvider(
               ensemble.getClientEnvironment(),
-              List.of(first.getAddress(), second.getAddress()),
+              () -> List.of(first.getAddress(), second.getAddress()),
               /* checkInterval= */ Duration.ofSeconds(2));
       ZooKeeperSession stalledSession = ensemble.call(_ -> sessions.awaitSession());
       ensemble.call(_ -> stalledSession.sendBarrier());

@@ -2,11 +2,15 @@ package io.regionstore.launcher;
 
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.Coordinator;
+import io.regionstore.coordination.CoordinatorDiscovery;
+import io.regionstore.coordination.CoordinatorSettings;
+import io.regionstore.coordination.ZooKeeperStore;
 import io.regionstore.monitoring.configuration.ConfigurationReplica;
 import io.regionstore.monitoring.configuration.ConfigurationStore;
 import io.regionstore.monitoring.configuration.RegisteringStore;
 import io.regionstore.protocol.ConfigurationRecord;
 import io.regionstore.protocol.NodeRelease;
+import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Feature;
 import io.regionstore.runtime.Service;
 import io.regionstore.runtime.Settings;
@@ -20,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConfigurationSource {
   private final String nodeName;
-  private final Settings settings;
+  private final CoordinatorDiscovery discovery;
+  private final boolean isCoordinator;
   private final ConfigurationReplica replica;
   private volatile @Nullable RegisteringStore firstShardStore;
 
@@ -32,13 +37,21 @@ final class ConfigurationSource {
             .setSupportedFeatureLevel(Feature.SUPPORTED_LEVEL)
             .build();
     var liveSettings = new LiveSettings(configuration.settings());
-    settings = liveSettings.createView();
+    discovery = new CoordinatorDiscovery(liveSettings.createView());
+    isCoordinator = configuration.role() == Role.COORDINATOR;
     replica = new ConfigurationReplica(release, liveSettings, refusalHandler);
   }
 
-  /** Returns the settings of the file, with the current cluster-wide values. */
+  /** Returns the settings of the file, with the current cluster-wide values and coordinators. */
   Settings getSettings() {
-    return settings;
+    return discovery.getSettings();
+  }
+
+  /** A coordinator's own list defines its ensemble, so only the other roles follow changes. */
+  CoordinationStore connectStore(Environment environment) {
+    return isCoordinator
+        ? ZooKeeperStore.connect(environment, getSettings().get(CoordinatorSettings.COORDINATORS))
+        : discovery.connectStore(environment);
   }
 
   ConfigurationReplica getReplica() {

@@ -3,7 +3,6 @@ package io.regionstore.launcher;
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.coordination.ProcessContext;
-import io.regionstore.coordination.ZooKeeperStore;
 import io.regionstore.coordination.ZooKeeperTls;
 import io.regionstore.master.Master;
 import io.regionstore.metadata.MasterRegistry;
@@ -84,7 +83,10 @@ final class ProcessSecurity {
    * Binds the process's port. If the process has a credential, all its connections use TLS from
    * here on, and the result enforces the clients' rights.
    */
-  static Optional<AccessControl> listen(ServerConfiguration configuration, NettyRuntime runtime)
+  static Optional<AccessControl> listen(
+      ServerConfiguration configuration,
+      ConfigurationSource configurationSource,
+      NettyRuntime runtime)
       throws IOException {
     Address address = configuration.role().getRpcAddress(configuration.getListenAddress());
     Credential credential = configuration.credential();
@@ -98,9 +100,8 @@ final class ProcessSecurity {
     ZooKeeperTls.enableTls(credential);
     runtime.callWithTls(credential);
     Environment environment = runtime.getEnvironment();
-    Settings settings = configuration.settings();
-    CoordinationStore store =
-        ZooKeeperStore.connect(environment, settings.get(CoordinatorSettings.COORDINATORS));
+    Settings settings = configurationSource.getSettings();
+    CoordinationStore store = configurationSource.connectStore(environment);
     var accessControl = new AccessControl(environment, settings, credential, store);
     if (hasRpcPort) {
       runtime.listenWithTls(address, credential, accessControl::createGuard);

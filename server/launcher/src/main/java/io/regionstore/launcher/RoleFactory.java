@@ -1,9 +1,7 @@
 package io.regionstore.launcher;
 
 import io.regionstore.coordination.Coordinator;
-import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.coordination.ProcessContext;
-import io.regionstore.coordination.ZooKeeperStore;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.disk.LocalDisk;
 import io.regionstore.fileservice.disk.ReservingDisk;
@@ -173,10 +171,7 @@ record RoleFactory(
         shard.transport(),
         configurationSource.wrapStore(
             shard.index(),
-            hooks.wrapCoordinationStore(
-                ZooKeeperStore.connect(
-                    shard.environment(),
-                    configuration.settings().get(CoordinatorSettings.COORDINATORS)))),
+            hooks.wrapCoordinationStore(configurationSource.connectStore(shard.environment()))),
         configurationSource.getReplica().getFeatures());
   }
 

@@ -90,9 +90,10 @@ public final class ServerProcess {
     }
     IntStream.range(1, selectShardCount(configuration)).forEach(_ -> runtime.addShard());
     NodeIdentity identity = createIdentity(configuration);
-    // Binding comes first, so that a second process with this configuration touches no data.
-    Optional<AccessControl> accessControl = ProcessSecurity.listen(configuration, runtime);
     var configurationSource = new ConfigurationSource(configuration, ServerProcess::haltWithError);
+    // Binding comes first, so that a second process with this configuration touches no data.
+    Optional<AccessControl> accessControl =
+        ProcessSecurity.listen(configuration, configurationSource, runtime);
     Monitoring.Target target =
         new RoleFactory(configuration, runtime, hooks, configurationSource)
             .createRole(accessControl);
@@ -178,10 +179,11 @@ public final class ServerProcess {
           loop, transport, () -> ConfigurationSource.readLocalRecord(coordinator));
       ProcessSecurity.serveProbes(transport);
     }
-    List<Address> receivers =
-        role == Role.GATEWAY && accessControl.isEmpty()
-            ? List.of()
-            : NodeServices.listCoordinatorRpcAddresses(configuration.settings());
+    Supplier<List<Address>> receivers =
+        () ->
+            role == Role.GATEWAY && accessControl.isEmpty()
+                ? List.of()
+                : NodeServices.listCoordinatorRpcAddresses(configurationSource.getSettings());
     NodeServices.startHeartbeats(
         loop,
         transport,

@@ -50,7 +50,7 @@ public final class NodeServices {
       Service service,
       ConfigurationReplica configuration,
       Runnable configurationRefresher,
-      List<Address> receivers,
+      Supplier<List<Address>> receivers,
       Consumer<NodeHeartbeat> forwarder) {
     new HeartbeatSender(
             loop,
@@ -59,7 +59,7 @@ public final class NodeServices {
             configuration,
             heartbeat -> {
               handleResponses(
-                  HeartbeatSender.broadcastHeartbeat(transport, receivers, heartbeat),
+                  HeartbeatSender.broadcastHeartbeat(transport, receivers.get(), heartbeat),
                   _ -> configurationRefresher.run());
               forwarder.accept(heartbeat);
             })
@@ -102,7 +102,8 @@ public final class NodeServices {
     Transport transport = context.transport();
     var registry = new NodeRegistry(context.coordinationStore());
     var coordinatorAdmin =
-        new CoordinatorAdmin(transport, context.settings().get(CoordinatorSettings.COORDINATORS));
+        new CoordinatorAdmin(
+            transport, context.settings().watchValue(CoordinatorSettings.COORDINATORS));
     var queries = new NodeQueries(context, registry, coordinatorAdmin);
     var declarer = new LossDeclarer(context, registry, queries, coordinatorAdmin);
     transport.serve(AdminMethods.LIST_NODES, _ -> queries.listNodes());

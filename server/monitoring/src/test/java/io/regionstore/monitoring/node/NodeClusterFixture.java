@@ -182,9 +182,10 @@ abstract class NodeClusterFixture {
         role == NodeRole.COORDINATOR || role == NodeRole.GATEWAY
             ? () -> configuration.applyRecord(readConfigurationRecord())
             : store::refreshRecord,
-        role == NodeRole.GATEWAY
-            ? List.of(Simulation.getDefaultAddress("master-1"))
-            : NodeServices.listCoordinatorRpcAddresses(SETTINGS),
+        () ->
+            role == NodeRole.GATEWAY
+                ? List.of(Simulation.getDefaultAddress("master-1"))
+                : NodeServices.listCoordinatorRpcAddresses(SETTINGS),
         _ -> {});
   }
 
