@@ -10,6 +10,9 @@ import java.util.stream.Stream;
 
 /** Checks the arguments of the public API. Throws {@link InvalidRequestException}. */
 final class Arguments {
+  /** An estimate of the heap that an operation takes beside its key and values. */
+  static final int OPERATION_OVERHEAD_BYTES = 200;
+
   private Arguments() {}
 
   /** Returns [startKey, endKey). The extra byte admits the successor of the longest key. */

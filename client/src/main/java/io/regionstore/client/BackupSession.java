@@ -27,13 +27,13 @@ final class BackupSession implements JobHost {
   private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(10);
 
   private final ClientContext context;
-  private final DefaultAsyncAdmin admin;
+  private final MasterCaller admin;
   private final RemoteClusterFiles files;
   private final FileTransfers transfers;
 
   BackupSession(
       ClientContext context,
-      DefaultAsyncAdmin admin,
+      MasterCaller admin,
       RemoteClusterFiles files,
       FileTransfers transfers) {
     this.context = context;

@@ -19,9 +19,6 @@ import java.util.random.RandomGenerator;
  * client cannot re-enter it.
  */
 final class ClientContext {
-  /** An estimate of the heap that an operation takes beside its key and values. */
-  static final int OPERATION_OVERHEAD_BYTES = 200;
-
   static final String CLOSED_MESSAGE = "the client is closed";
 
   final Environment environment;
@@ -80,6 +77,6 @@ final class ClientContext {
    * @param payloadBytes the heap that the action holds until it completes
    */
   <T> CompletableFuture<T> submit(long payloadBytes, Supplier<CompletableFuture<T>> action) {
-    return submissions.submitAction(payloadBytes + OPERATION_OVERHEAD_BYTES, action);
+    return submissions.submitAction(payloadBytes + Arguments.OPERATION_OVERHEAD_BYTES, action);
   }
 }

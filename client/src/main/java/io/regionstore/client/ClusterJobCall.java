@@ -16,7 +16,7 @@ final class ClusterJobCall implements AdminCall<BackupJobStatus> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
   private final ClientContext context;
-  private final DefaultAsyncAdmin admin;
+  private final MasterCaller admin;
   private final BackupJobId jobId;
   private final BackupOptions.ProgressListener listener;
   private final CompletableFuture<BackupJobStatus> result = new CompletableFuture<>();
@@ -25,7 +25,7 @@ final class ClusterJobCall implements AdminCall<BackupJobStatus> {
   /** Waits for an existing job. */
   ClusterJobCall(
       ClientContext context,
-      DefaultAsyncAdmin admin,
+      MasterCaller admin,
       BackupJobId jobId,
       BackupOptions.ProgressListener listener) {
     this.context = context;
@@ -37,7 +37,7 @@ final class ClusterJobCall implements AdminCall<BackupJobStatus> {
   /** Starts {@code newJob}, and waits for it. */
   ClusterJobCall(
       ClientContext context,
-      DefaultAsyncAdmin admin,
+      MasterCaller admin,
       BackupJobSpec newJob,
       BackupOptions.ProgressListener listener) {
     this(context, admin, BackupJobId.newBuilder().setJobId(newJob.getJobId()).build(), listener);

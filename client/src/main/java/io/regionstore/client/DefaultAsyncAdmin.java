@@ -50,7 +50,7 @@ import java.util.function.Supplier;
 /**
  * Builds each administrative request on the caller's thread, and runs it as an {@link AdminCall}.
  */
-final class DefaultAsyncAdmin implements AsyncAdmin {
+final class DefaultAsyncAdmin implements AsyncAdmin, MasterCaller {
   private static final Empty NO_ARGUMENTS = Empty.getDefaultInstance();
   private static final long UNUSED_TABLE_ID = Long.MAX_VALUE;
 
@@ -568,7 +568,8 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
                                 ErrorCode.NOT_FOUND, notFoundMessage, null)));
   }
 
-  CompletableFuture<TableDefinition> submitClone(
+  @Override
+  public CompletableFuture<TableDefinition> submitClone(
       SnapshotHandle handle, String newTableName, boolean dropsSnapshot) {
     var request =
         CloneSnapshotRequest.newBuilder()
@@ -606,7 +607,8 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
   }
 
   /** Calls {@code requestFactory} once, on the event loop. */
-  <Q, R> CompletableFuture<R> submitCall(
+  @Override
+  public <Q, R> CompletableFuture<R> submitCall(
       Kind kind, RpcMethod<Q, R> method, Supplier<Q> requestFactory) {
     return submitCall(() -> new MasterCall<>(context, scope, kind, method, requestFactory.get()));
   }

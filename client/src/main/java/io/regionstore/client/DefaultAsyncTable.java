@@ -21,6 +21,7 @@ final class DefaultAsyncTable implements AsyncTable {
   private final ClientContext context;
   private final BlockingCaller caller;
   private final TableRouter router;
+  private final TableReader tableReader;
   private final TableWriter writer;
   private final CallerScope tableScope;
 
@@ -28,6 +29,7 @@ final class DefaultAsyncTable implements AsyncTable {
     this.context = router.context;
     this.caller = caller;
     this.router = router;
+    this.tableReader = new TableReader(router);
     this.writer = new TableWriter(router);
     this.tableScope = CallerScope.createScope(router.identity, WriteSheddingPolicy.NEVER);
   }
@@ -36,6 +38,7 @@ final class DefaultAsyncTable implements AsyncTable {
     this.context = table.context;
     this.caller = table.caller;
     this.router = table.router;
+    this.tableReader = table.tableReader;
     this.writer = table.writer;
     this.tableScope = tableScope;
   }
@@ -88,7 +91,7 @@ final class DefaultAsyncTable implements AsyncTable {
         () -> {
           KeyRange range = Arguments.copyRange(startKey, endKey);
           return submitOperation(
-              ClientContext.OPERATION_OVERHEAD_BYTES,
+              Arguments.OPERATION_OVERHEAD_BYTES,
               scope -> RangeDeletion.start(router, range, scope));
         });
   }
@@ -106,7 +109,8 @@ final class DefaultAsyncTable implements AsyncTable {
 
   @Override
   public CompletableFuture<List<Optional<Row>>> getAll(List<byte[]> keys, Selection selection) {
-    return submitKeys(keys, (copies, scope) -> MultiGet.start(router, copies, selection, scope));
+    return submitKeys(
+        keys, (copies, scope) -> MultiGet.start(tableReader, copies, selection, scope));
   }
 
   @Override
@@ -130,12 +134,12 @@ final class DefaultAsyncTable implements AsyncTable {
 
   @Override
   public AsyncScanner newScanner(Scan scan) {
-    return new PrefetchingScanner(context, new ScanCursor(router, scan, tableScope));
+    return new PrefetchingScanner(context, new ScanCursor(tableReader, scan, tableScope));
   }
 
   @Override
   public PageReader newPageReader(Scan scan) {
-    var cursor = new ScanCursor(router, scan, tableScope);
+    var cursor = new ScanCursor(tableReader, scan, tableScope);
     return new PageBuffer<>(context, cursor::readPage, /* prefetches= */ false)::takePage;
   }
 
@@ -147,13 +151,14 @@ final class DefaultAsyncTable implements AsyncTable {
 
   @Override
   public CompletableFuture<List<List<Row>>> scanAll(List<Scan> scans) {
-    return submitScans(scans, (copies, scope) -> MultiScan.readAllRows(router, copies, scope));
+    return submitScans(scans, (copies, scope) -> MultiScan.readAllRows(tableReader, copies, scope));
   }
 
   @Override
   public CompletableFuture<List<ScanPage>> readFirstPages(List<Scan> scans, int maxPageBytes) {
     return submitScans(
-        scans, (copies, scope) -> MultiScan.readFirstPages(router, copies, maxPageBytes, scope));
+        scans,
+        (copies, scope) -> MultiScan.readFirstPages(tableReader, copies, maxPageBytes, scope));
   }
 
   @Override
@@ -170,7 +175,7 @@ final class DefaultAsyncTable implements AsyncTable {
   }
 
   RowSetReader createRowSetReader() {
-    return new DefaultRowSetReader(this, router);
+    return new DefaultRowSetReader(this, tableReader);
   }
 
   <T> CompletableFuture<T> submitKeys(
@@ -179,7 +184,7 @@ final class DefaultAsyncTable implements AsyncTable {
         () -> {
           List<byte[]> copies = keys.stream().map(Arguments::copyKey).toList();
           return submitOperation(
-              (long) copies.size() * ClientContext.OPERATION_OVERHEAD_BYTES,
+              (long) copies.size() * Arguments.OPERATION_OVERHEAD_BYTES,
               scope -> action.apply(copies, scope));
         });
   }
@@ -188,7 +193,7 @@ final class DefaultAsyncTable implements AsyncTable {
       List<Scan> scans, BiFunction<List<Scan>, CallerScope, CompletableFuture<T>> action) {
     List<Scan> copies = List.copyOf(scans);
     return submitOperation(
-        (long) copies.size() * ClientContext.OPERATION_OVERHEAD_BYTES,
+        (long) copies.size() * Arguments.OPERATION_OVERHEAD_BYTES,
         scope -> action.apply(copies, scope));
   }
 
@@ -225,7 +230,7 @@ final class DefaultAsyncTable implements AsyncTable {
     return submitOperation(
         0,
         scope ->
-            new ScanCursor(router, scan, scope)
+            new ScanCursor(tableReader, scan, scope)
                 .readPagesWhile(
                     page -> {
                       consumer.accept(page);

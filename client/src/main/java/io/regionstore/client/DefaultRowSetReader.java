@@ -11,14 +11,14 @@ import org.jspecify.annotations.Nullable;
 /** Its state is confined to the event loop. */
 final class DefaultRowSetReader implements RowSetReader {
   private final DefaultAsyncTable table;
-  private final TableRouter router;
+  private final TableReader tableReader;
 
   /** The schema of the latest result. All results come from the same table. */
   private @Nullable Schema resultSchema;
 
-  DefaultRowSetReader(DefaultAsyncTable table, TableRouter router) {
+  DefaultRowSetReader(DefaultAsyncTable table, TableReader tableReader) {
     this.table = table;
-    this.router = router;
+    this.tableReader = tableReader;
   }
 
   @Override
@@ -29,7 +29,7 @@ final class DefaultRowSetReader implements RowSetReader {
         (copies, scope) -> {
           var delivery = new PageDelivery(scope, consumer);
           return MultiGet.streamRows(
-                  router,
+                  tableReader,
                   copies,
                   selection,
                   scope,
@@ -53,12 +53,12 @@ final class DefaultRowSetReader implements RowSetReader {
           MultiScan multiScan =
               copies.size() == 1 && maxPageBytes == 0
                   ? null
-                  : new MultiScan(router, maxPageBytes, scope);
+                  : new MultiScan(tableReader, maxPageBytes, scope);
           var result = new CompletableFuture<Void>();
           var reads = new ArrayList<CompletableFuture<Void>>();
           for (Scan scan : copies) {
             int index = reads.size();
-            var cursor = new ScanCursor(router, scan, scope, multiScan);
+            var cursor = new ScanCursor(tableReader, scan, scope, multiScan);
             cursor.pageSchema = resultSchema;
             reads.add(
                 cursor
@@ -96,7 +96,7 @@ final class DefaultRowSetReader implements RowSetReader {
     void checkSameTable() {
       if (hasResultOfOtherTable) {
         throw new InvalidRequestException(
-            ErrorCode.NOT_FOUND, "table '" + router.tableName + "' was dropped", null);
+            ErrorCode.NOT_FOUND, "table '" + tableReader.router.tableName + "' was dropped", null);
       }
     }
   }

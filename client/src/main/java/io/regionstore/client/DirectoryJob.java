@@ -37,7 +37,7 @@ final class DirectoryJob implements AdminCall<BackupJobResult>, JobState {
 
   DirectoryJob(
       ClientContext context,
-      DefaultAsyncAdmin admin,
+      MasterCaller admin,
       Path root,
       BackupJobSpec spec,
       BackupOptions.ProgressListener listener) {

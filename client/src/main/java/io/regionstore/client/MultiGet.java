@@ -45,7 +45,8 @@ final class MultiGet {
     void sendAttempt(Schema schema, Address owner) {
       schema.checkFamilies(selection);
       int sizeBytes = key.length + ESTIMATED_ROW_BYTES;
-      if (keyCount > 1 || !router.getCoalescer.tryAdd(schema, owner, selection, this, sizeBytes)) {
+      if (keyCount > 1
+          || !tableReader.getCoalescer.tryAdd(schema, owner, selection, this, sizeBytes)) {
         getGrouper().add(schema, owner, this, sizeBytes);
       }
     }
@@ -71,6 +72,7 @@ final class MultiGet {
   private static final int ESTIMATED_ROW_BYTES = 512;
 
   private final TableRouter router;
+  private final TableReader tableReader;
   private final Selection selection;
   private final int keyCount;
   private final @Nullable Schema boundSchema;
@@ -80,12 +82,13 @@ final class MultiGet {
   private int finishedCount;
 
   private MultiGet(
-      TableRouter router,
+      TableReader tableReader,
       Selection selection,
       int keyCount,
       @Nullable Schema boundSchema,
       RowConsumer consumer) {
-    this.router = router;
+    this.router = tableReader.router;
+    this.tableReader = tableReader;
     this.selection = selection;
     this.keyCount = keyCount;
     this.boundSchema = boundSchema;
@@ -93,24 +96,24 @@ final class MultiGet {
   }
 
   static CompletableFuture<List<Optional<Row>>> start(
-      TableRouter router, List<byte[]> keys, Selection selection, CallerScope scope) {
+      TableReader tableReader, List<byte[]> keys, Selection selection, CallerScope scope) {
     List<Optional<Row>> rows = new ArrayList<>(Collections.nCopies(keys.size(), Optional.empty()));
     return streamRows(
-            router, keys, selection, scope, null, (index, row, schema) -> rows.set(index, row))
+            tableReader, keys, selection, scope, null, (index, row, schema) -> rows.set(index, row))
         .thenApply(unused -> Collections.unmodifiableList(rows));
   }
 
   /** With a {@code boundSchema}, it fails instead of reading a new table of the same name. */
   static CompletableFuture<Void> streamRows(
-      TableRouter router,
+      TableReader tableReader,
       List<byte[]> keys,
       Selection selection,
       CallerScope scope,
       @Nullable Schema boundSchema,
       RowConsumer consumer) {
-    var multiGet = new MultiGet(router, selection, keys.size(), boundSchema, consumer);
+    var multiGet = new MultiGet(tableReader, selection, keys.size(), boundSchema, consumer);
     for (int index = 0; index < keys.size(); index++) {
-      router.start(multiGet.new RowRead(keys.get(index), index, scope));
+      tableReader.router.start(multiGet.new RowRead(keys.get(index), index, scope));
     }
     multiGet.completeIfFinished();
     return multiGet.result;

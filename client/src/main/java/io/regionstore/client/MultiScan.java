@@ -18,27 +18,29 @@ import java.util.function.Function;
  */
 final class MultiScan {
   private final TableRouter router;
+  private final TableReader tableReader;
   private final CallerScope scope;
   private final ScanSender sender;
   private final Map<CellSelection, RequestGrouper<PageRead>> groupers = new HashMap<>();
   private boolean hasFailed;
 
-  MultiScan(TableRouter router, int maxPageBytes, CallerScope scope) {
-    this.router = router;
+  MultiScan(TableReader tableReader, int maxPageBytes, CallerScope scope) {
+    this.router = tableReader.router;
+    this.tableReader = tableReader;
     this.scope = scope;
     this.sender = new ScanSender(router, maxPageBytes);
   }
 
   static CompletableFuture<List<List<Row>>> readAllRows(
-      TableRouter router, List<Scan> scans, CallerScope scope) {
-    var multiScan = new MultiScan(router, 0, scope);
+      TableReader tableReader, List<Scan> scans, CallerScope scope) {
+    var multiScan = new MultiScan(tableReader, 0, scope);
     return multiScan.runScans(scans, multiScan::collectRows);
   }
 
   static CompletableFuture<List<ScanPage>> readFirstPages(
-      TableRouter router, List<Scan> scans, int maxPageBytes, CallerScope scope) {
+      TableReader tableReader, List<Scan> scans, int maxPageBytes, CallerScope scope) {
     Arguments.checkRange("maxPageBytes", maxPageBytes, 1, Integer.MAX_VALUE);
-    return new MultiScan(router, maxPageBytes, scope).runScans(scans, ScanCursor::readPage);
+    return new MultiScan(tableReader, maxPageBytes, scope).runScans(scans, ScanCursor::readPage);
   }
 
   void addRead(Schema schema, Address owner, PageRead read) {
@@ -54,7 +56,7 @@ final class MultiScan {
     var result = new CompletableFuture<List<T>>();
     List<CompletableFuture<T>> reads =
         scans.stream()
-            .map(scan -> reader.apply(new ScanCursor(router, scan, scope, this)))
+            .map(scan -> reader.apply(new ScanCursor(tableReader, scan, scope, this)))
             .toList();
     for (CompletableFuture<T> read : reads) {
       Futures.handleOutcome(

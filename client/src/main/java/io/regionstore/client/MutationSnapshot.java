@@ -20,7 +20,7 @@ record MutationSnapshot(
     int length,
     @Nullable BitSet roundedCellOffsets) {
   long estimateHeapBytes() {
-    return (long) key.length + packedMutations.length + ClientContext.OPERATION_OVERHEAD_BYTES;
+    return (long) key.length + packedMutations.length + Arguments.OPERATION_OVERHEAD_BYTES;
   }
 
   @Override

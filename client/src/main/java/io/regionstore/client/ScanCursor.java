@@ -30,6 +30,7 @@ final class ScanCursor {
   private static final int MAX_COALESCED_ROW_COUNT = 32;
 
   private final TableRouter router;
+  private final TableReader tableReader;
   private final Scan scan;
   private final CallerScope scope;
   private final @Nullable MultiScan multiScan;
@@ -41,13 +42,14 @@ final class ScanCursor {
   /** The schema of the latest page. All pages come from the same table. */
   @Nullable Schema pageSchema;
 
-  ScanCursor(TableRouter router, Scan scan, CallerScope scope) {
-    this(router, scan, scope, null);
+  ScanCursor(TableReader tableReader, Scan scan, CallerScope scope) {
+    this(tableReader, scan, scope, null);
   }
 
   /** Sends its page reads through {@code multiScan}, or without one as requests of their own. */
-  ScanCursor(TableRouter router, Scan scan, CallerScope scope, @Nullable MultiScan multiScan) {
-    this.router = router;
+  ScanCursor(TableReader tableReader, Scan scan, CallerScope scope, @Nullable MultiScan multiScan) {
+    this.router = tableReader.router;
+    this.tableReader = tableReader;
     this.multiScan = multiScan;
     this.scan = scan;
     this.scope = scope;
@@ -177,7 +179,7 @@ final class ScanCursor {
       if (multiScan != null) {
         multiScan.addRead(schema, owner, this);
       } else if (!isShort
-          || !router.scanCoalescer.tryAdd(
+          || !tableReader.scanCoalescer.tryAdd(
               schema, owner, scan.selection, this, estimateSizeBytes())) {
         new ScanSender(router, /* maxPageBytes= */ 0).sendRead(schema, owner, this);
       }

@@ -28,8 +28,6 @@ final class TableRouter {
   final CallTracker calls;
   final RetryPolicy retryPolicy;
   final UnreachableServers unreachableServers;
-  final ReadCoalescer<MultiGet.RowRead> getCoalescer;
-  final ReadCoalescer<ScanCursor.PageRead> scanCoalescer;
   final AdmissionControl admission = new AdmissionControl(this);
   final CompletionReporter completionReporter;
 
@@ -52,10 +50,6 @@ final class TableRouter {
     this.calls = new CallTracker(context, this);
     this.retryPolicy = new RetryPolicy(context, this);
     this.unreachableServers = new UnreachableServers(context.loop);
-    this.getCoalescer = new ReadCoalescer<>(context.loop, MultiGet.createSender(this));
-    this.scanCoalescer =
-        new ReadCoalescer<>(
-            context.loop, new ScanSender(this, /* maxPageBytes= */ 0)::sendCoalescedReads);
     this.completionReporter = new CompletionReporter(context, identity);
   }
 

@@ -44,6 +44,9 @@ import org.slf4j.LoggerFactory;
  * reports, and declares them dead.
  */
 final class ServerMonitor {
+  /** The size of each list of regions that a takeover opens first. */
+  static final int MAX_PRIORITY_REGION_COUNT = 8_192;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ServerMonitor.class);
   private static final Duration MIN_REPORT_INTERVAL = Duration.ofSeconds(1);
 
@@ -81,8 +84,7 @@ final class ServerMonitor {
   private LongConsumer deathListener = _ -> {};
   private final Map<Address, ServerWeight> weightsByAddress = new HashMap<>();
   private final ReplayPeriod replayPeriod;
-  private final RecentRegionIds locatedRegionIds =
-      new RecentRegionIds(TakeoverPriorities.MAX_REGION_COUNT);
+  private final RecentRegionIds locatedRegionIds = new RecentRegionIds(MAX_PRIORITY_REGION_COUNT);
   private long lastJoinNanos;
   private BooleanSupplier hasFullLogDisks = () -> false;
 

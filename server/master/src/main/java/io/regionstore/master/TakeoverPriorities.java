@@ -12,10 +12,9 @@ import java.util.stream.Stream;
  * transition, and then those that clients have looked up last.
  */
 final class TakeoverPriorities {
-  static final int MAX_REGION_COUNT = 8_192;
-
   private final MetadataState state;
-  private final RecentRegionIds splitRegionIds = new RecentRegionIds(MAX_REGION_COUNT);
+  private final RecentRegionIds splitRegionIds =
+      new RecentRegionIds(ServerMonitor.MAX_PRIORITY_REGION_COUNT);
   private final RecentRegionIds locatedRegionIds;
 
   TakeoverPriorities(MetadataState state, RecentRegionIds locatedRegionIds) {
