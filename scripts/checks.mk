@@ -9,7 +9,7 @@ SHELL := bash
 SIMULATION_RUN_COUNT ?= $(shell echo $$((64 * $(CORE_COUNT))))
 
 # The slowest modules start first. The job `build` runs the tests of runtime.
-SLOW_MODULES := tools/cli testing/fault-test common/coordination testing/gateway-test \
+SLOW_MODULES := tools/cli testing/fault-test server/coordinator testing/gateway-test \
   connectors/kafka connectors/spark engine/storage engine/file-service bench/workload server/master
 MODULES := $(SLOW_MODULES) \
   $(filter-out $(SLOW_MODULES) common/runtime,client $(subst /src/test,,$(wildcard */*/src/test)))

@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>regionstore-coordination</artifactId>
-  <description>The coordination store and the embedded ZooKeeper coordinator.</description>
+  <description>The coordination store, and its client for ZooKeeper.</description>
 
   <dependencies>
     <dependency>
@@ -25,14 +25,6 @@
       <groupId>javax.servlet</groupId>
       <artifactId>javax.servlet-api</artifactId>
       <scope>provided</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.dropwizard.metrics</groupId>
-      <artifactId>metrics-core</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.xerial.snappy</groupId>
-      <artifactId>snappy-java</artifactId>
     </dependency>
     <dependency>
       <groupId>ch.qos.logback</groupId>

@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>io.regionstore</groupId>
+      <artifactId>regionstore-coordinator</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.regionstore</groupId>
       <artifactId>regionstore-s3</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -49,6 +54,12 @@
     <dependency>
       <groupId>ch.qos.logback</groupId>
       <artifactId>logback-classic</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <version>1.5.1</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

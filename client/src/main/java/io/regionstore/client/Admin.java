@@ -1,5 +1,6 @@
 package io.regionstore.client;
 
+import io.regionstore.client.internal.core.BlockingCaller;
 import io.regionstore.protocol.SnapshotPage;
 import java.net.URI;
 import java.nio.file.Path;
@@ -13,7 +14,8 @@ public final class Admin {
   private final AsyncAdmin admin;
   private final BlockingCaller caller;
 
-  Admin(AsyncAdmin admin, BlockingCaller caller) {
+  @InternalApi
+  public Admin(AsyncAdmin admin, BlockingCaller caller) {
     this.admin = admin;
     this.caller = caller;
   }

@@ -1,5 +1,6 @@
 package io.regionstore.client;
 
+import io.regionstore.client.internal.core.Arguments;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;

@@ -1,12 +1,13 @@
 package io.regionstore.client;
 
+import io.regionstore.client.internal.core.Arguments;
 import org.jspecify.annotations.Nullable;
 
 /** The test of a check-and-mutate operation on the row's present content. Immutable. */
 public final class Condition {
-  final Selection selection;
-  final byte @Nullable [] expectedValue;
-  final boolean isNegated;
+  @InternalApi public final Selection selection;
+  @InternalApi public final byte @Nullable [] expectedValue;
+  @InternalApi public final boolean isNegated;
 
   private Condition(Selection selection, byte @Nullable [] expectedValue, boolean isNegated) {
     this.selection = selection;

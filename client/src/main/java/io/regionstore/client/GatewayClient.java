@@ -1,5 +1,6 @@
 package io.regionstore.client;
 
+import io.regionstore.client.internal.DefaultClient;
 import io.regionstore.protocol.ConfigurationRecord;
 import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.rpc.CallerIdentity;

@@ -21,19 +21,23 @@ public final class InvalidRequestException extends RegionStoreException {
 
   private final Reason reason;
 
-  InvalidRequestException(String message) {
+  @InternalApi
+  public InvalidRequestException(String message) {
     this(Reason.OTHER, message);
   }
 
-  InvalidRequestException(Reason reason, String message) {
+  @InternalApi
+  public InvalidRequestException(Reason reason, String message) {
     this(ErrorCode.INVALID_ARGUMENT, reason, message, null);
   }
 
-  InvalidRequestException(ErrorCode code, String message, @Nullable Throwable cause) {
+  @InternalApi
+  public InvalidRequestException(ErrorCode code, String message, @Nullable Throwable cause) {
     this(code, Reason.OTHER, message, cause);
   }
 
-  InvalidRequestException(
+  @InternalApi
+  public InvalidRequestException(
       ErrorCode code, Reason reason, String message, @Nullable Throwable cause) {
     super(code, message, cause);
     this.reason = reason;
@@ -44,7 +48,8 @@ public final class InvalidRequestException extends RegionStoreException {
   }
 
   @Override
-  RegionStoreException copyWithMessage(String message) {
+  @InternalApi
+  public RegionStoreException copyWithMessage(String message) {
     return new InvalidRequestException(getCode(), reason, message, this);
   }
 }

@@ -5,12 +5,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The operation took effect once or not at all, and may still take effect later. */
 public final class OutcomeUnknownException extends RegionStoreException {
-  OutcomeUnknownException(String message, @Nullable Throwable cause) {
+  @InternalApi
+  public OutcomeUnknownException(String message, @Nullable Throwable cause) {
     super(ErrorCode.OUTCOME_UNKNOWN, message, cause);
   }
 
   @Override
-  RegionStoreException copyWithMessage(String message) {
+  @InternalApi
+  public RegionStoreException copyWithMessage(String message) {
     return new OutcomeUnknownException(message, this);
   }
 }

@@ -1,5 +1,6 @@
 package io.regionstore.client;
 
+import io.regionstore.client.internal.DefaultClient;
 import io.regionstore.rpc.NettyRuntime;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;

@@ -12,5 +12,6 @@ public abstract sealed class RegionStoreException extends StoreException
   }
 
   /** Returns an exception of the same class and code, with the calling thread's stack trace. */
-  abstract RegionStoreException copyWithMessage(String message);
+  @InternalApi
+  public abstract RegionStoreException copyWithMessage(String message);
 }

@@ -9,16 +9,19 @@ import org.jspecify.annotations.Nullable;
  * read met such an error.
  */
 public final class RequestRefusedException extends RegionStoreException {
-  RequestRefusedException(String message) {
+  @InternalApi
+  public RequestRefusedException(String message) {
     this(ErrorCode.UNAVAILABLE, message, null);
   }
 
-  RequestRefusedException(ErrorCode code, String message, @Nullable Throwable cause) {
+  @InternalApi
+  public RequestRefusedException(ErrorCode code, String message, @Nullable Throwable cause) {
     super(code, message, cause);
   }
 
   @Override
-  RegionStoreException copyWithMessage(String message) {
+  @InternalApi
+  public RegionStoreException copyWithMessage(String message) {
     return new RequestRefusedException(getCode(), message, this);
   }
 }

@@ -1,5 +1,7 @@
 package io.regionstore.client;
 
+import io.regionstore.client.internal.core.Arguments;
+import io.regionstore.client.internal.core.Schema;
 import io.regionstore.protocol.ByteText;
 import io.regionstore.protocol.MutationCursor;
 import io.regionstore.protocol.PackedMutations;
@@ -26,7 +28,8 @@ public final class Row {
   private final int cellsLength;
   private final Schema schema;
 
-  Row(byte[] key, byte[] buffer, int cellsOffset, int cellsLength, Schema schema) {
+  @InternalApi
+  public Row(byte[] key, byte[] buffer, int cellsOffset, int cellsLength, Schema schema) {
     this.key = key;
     this.buffer = buffer;
     this.cellsOffset = cellsOffset;

@@ -9,14 +9,16 @@ import io.regionstore.protocol.ByteText;
  */
 public record RowFailure(long index, byte[] key, RegionStoreException cause) {
   /** Returns an exception that reports this failure as one of {@code failedRowCount}. */
-  RegionStoreException summarize(long failedRowCount) {
+  @InternalApi
+  public RegionStoreException summarize(long failedRowCount) {
     return cause.copyWithMessage(
         "%d row(s) failed, including '%s' at index %d: %s"
             .formatted(failedRowCount, ByteText.format(key), index, cause.getMessage()));
   }
 
   /** Returns the failure that better represents both: an unknown outcome, or else this one. */
-  RowFailure selectMoreSevere(RowFailure other) {
+  @InternalApi
+  public RowFailure selectMoreSevere(RowFailure other) {
     return other.cause instanceof OutcomeUnknownException
             && !(cause instanceof OutcomeUnknownException)
         ? other

@@ -2,6 +2,7 @@ package io.regionstore.client;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.regionstore.client.internal.core.Arguments;
 import io.regionstore.protocol.FilterColumnRange;
 import io.regionstore.protocol.FilterCondition;
 import io.regionstore.protocol.FilterExpression;
@@ -31,7 +32,7 @@ public final class RowFilter {
   /** Sends its input straight to the result of the read. Not allowed within a condition. */
   public static final RowFilter SINK = new RowFilter(FilterExpression.newBuilder().setSink(true));
 
-  final FilterExpression expression;
+  @InternalApi public final FilterExpression expression;
 
   private RowFilter(FilterExpression.Builder expression) {
     this.expression = expression.build();

@@ -1,5 +1,7 @@
 package io.regionstore.client;
 
+import io.regionstore.client.internal.core.Arguments;
+import io.regionstore.client.internal.core.MutationSnapshot;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.PackedMutations;
@@ -133,7 +135,8 @@ public final class RowMutation {
     return this;
   }
 
-  MutationSnapshot takeSnapshot() {
+  @InternalApi
+  public MutationSnapshot takeSnapshot() {
     return new MutationSnapshot(
         key,
         families,

@@ -1,5 +1,6 @@
 package io.regionstore.client;
 
+import io.regionstore.client.internal.core.Arguments;
 import io.regionstore.protocol.ByteText;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowUpdate {
   /** An append of {@code suffix} if that is not null, and otherwise an increment. */
-  record Rule(String family, byte[] qualifier, long amount, byte @Nullable [] suffix) {
+  @InternalApi
+  public record Rule(String family, byte[] qualifier, long amount, byte @Nullable [] suffix) {
     @Override
     public String toString() {
       return "%s:%s+=%s"
@@ -21,8 +23,8 @@ public final class RowUpdate {
     }
   }
 
-  final byte[] key;
-  final List<Rule> rules;
+  @InternalApi public final byte[] key;
+  @InternalApi public final List<Rule> rules;
 
   private RowUpdate(byte[] key, List<Rule> rules) {
     this.key = key;
@@ -48,7 +50,8 @@ public final class RowUpdate {
     return withRule(new Rule(family, qualifier.clone(), 0, suffix.clone()));
   }
 
-  long getPayloadBytes() {
+  @InternalApi
+  public long getPayloadBytes() {
     return rules.stream()
         .mapToLong(
             rule ->

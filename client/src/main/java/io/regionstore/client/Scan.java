@@ -1,5 +1,6 @@
 package io.regionstore.client;
 
+import io.regionstore.client.internal.core.Arguments;
 import io.regionstore.protocol.KeyRange;
 
 /** The key range, direction, row limit and cell selection of a scan. Immutable. */
@@ -7,12 +8,12 @@ public final class Scan {
   /** Every row of the table, in ascending key order. */
   public static final Scan ALL = new Scan(KeyRange.ALL, false, Long.MAX_VALUE, 0, Selection.NEWEST);
 
-  final KeyRange range;
-  final boolean isReverse;
-  final long maxRowCount;
+  @InternalApi public final KeyRange range;
+  @InternalApi public final boolean isReverse;
+  @InternalApi public final long maxRowCount;
   // 0 leaves the length of a page to the server.
-  final int maxPageRowCount;
-  final Selection selection;
+  @InternalApi public final int maxPageRowCount;
+  @InternalApi public final Selection selection;
 
   private Scan(
       KeyRange range,

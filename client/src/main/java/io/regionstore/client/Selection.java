@@ -1,5 +1,6 @@
 package io.regionstore.client;
 
+import io.regionstore.client.internal.core.Arguments;
 import io.regionstore.protocol.FilterRules;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,22 +18,24 @@ public final class Selection {
   public static final Selection STORED_KEYS =
       new Selection(List.of(), 0, 0, 1, Content.STORED_KEYS, null);
 
-  enum Content {
+  @InternalApi
+  public enum Content {
     CELLS,
     KEYS,
     STORED_KEYS
   }
 
   /** One column, or a whole family if {@code qualifier} is null. */
-  record Column(String family, byte @Nullable [] qualifier) {}
+  @InternalApi
+  public record Column(String family, byte @Nullable [] qualifier) {}
 
   // Empty columns, an endMicros of 0 and a maxVersions of 0 each mean no restriction.
-  final List<Column> columns;
-  final long startMicros;
-  final long endMicros;
-  final int maxVersions;
-  final Content content;
-  final @Nullable RowFilter filter;
+  @InternalApi public final List<Column> columns;
+  @InternalApi public final long startMicros;
+  @InternalApi public final long endMicros;
+  @InternalApi public final int maxVersions;
+  @InternalApi public final Content content;
+  @InternalApi public final @Nullable RowFilter filter;
 
   private Selection(
       List<Column> columns,

@@ -1,5 +1,7 @@
 package io.regionstore.client;
 
+import io.regionstore.client.internal.core.BlockingCaller;
+import io.regionstore.client.internal.scan.ScanIterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Spliterator;
@@ -16,7 +18,8 @@ public final class Table {
   private final AsyncTable table;
   private final BlockingCaller caller;
 
-  Table(AsyncTable table, BlockingCaller caller) {
+  @InternalApi
+  public Table(AsyncTable table, BlockingCaller caller) {
     this.table = table;
     this.caller = caller;
   }

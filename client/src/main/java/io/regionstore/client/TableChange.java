@@ -1,5 +1,7 @@
 package io.regionstore.client;
 
+import io.regionstore.client.internal.core.Arguments;
+
 /** One step of {@link AsyncAdmin#alterTable}. */
 public sealed interface TableChange {
   /** Adds a family. */

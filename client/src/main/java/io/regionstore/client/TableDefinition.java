@@ -1,5 +1,6 @@
 package io.regionstore.client;
 
+import io.regionstore.client.internal.core.Arguments;
 import io.regionstore.protocol.Limits;
 import java.util.List;
 

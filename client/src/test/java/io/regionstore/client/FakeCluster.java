@@ -1,6 +1,7 @@
 package io.regionstore.client;
 
 import com.google.protobuf.ByteString;
+import io.regionstore.client.internal.core.Schema;
 import io.regionstore.protocol.FamilySchema;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RegionLocation;
@@ -21,19 +22,20 @@ import java.util.function.Supplier;
  * The shared state of some {@link FakeServer}s: one table, whose rows keep every cell in the order
  * of arrival, so that a lost, repeated or reordered write shows.
  */
-final class FakeCluster {
+public final class FakeCluster {
   record Region(KeyRange range, long epoch, FakeServer owner) {}
 
-  record DeduplicationRecord(long clientId, long timeNanos) {}
+  public record DeduplicationRecord(long clientId, long timeNanos) {}
 
   static final String TABLE_NAME = "vehicles";
   static final long START_TIME_MICROS = 1_000_000_000_000_000L;
 
   final Simulation simulation;
-  final List<FakeServer> servers = new ArrayList<>();
+  public final List<FakeServer> servers = new ArrayList<>();
   final List<Region> regions = new ArrayList<>();
   final NavigableMap<ByteString, ByteString> cellsByKey = new TreeMap<>(KeyRange.KEY_ORDER);
-  final Map<DeduplicationRecord, ByteString> resultsByDeduplicationRecord = new LinkedHashMap<>();
+  public final Map<DeduplicationRecord, ByteString> resultsByDeduplicationRecord =
+      new LinkedHashMap<>();
   TableSchema schema = TableSchema.newBuilder().setTableId(1).setName(TABLE_NAME).build();
   String masterAddress = "";
   long discardedTimeNanos;

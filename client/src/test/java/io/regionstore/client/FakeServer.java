@@ -37,7 +37,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** A region server of a {@link FakeCluster}, with injectable rejections and a stale map. */
-final class FakeServer {
+public final class FakeServer {
   private static final int MAX_ROWS_PER_RESPONSE = 7;
 
   final SimulatedProcess process;
@@ -65,7 +65,7 @@ final class FakeServer {
     serve(AdminMethods.DESCRIBE_TABLE, _ -> cluster.schema);
   }
 
-  <Q, R> void serve(RpcMethod<Q, R> method, Function<Q, R> handler) {
+  public <Q, R> void serve(RpcMethod<Q, R> method, Function<Q, R> handler) {
     process
         .getContext()
         .transport()

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.regionstore.client.internal.core.Arguments;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.GetResponse;
 import io.regionstore.runtime.ErrorCode;

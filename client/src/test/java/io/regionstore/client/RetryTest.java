@@ -4,6 +4,7 @@ import static io.regionstore.simulation.NetworkRule.matchReplies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.regionstore.client.internal.DefaultClient;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.WriteResponse;

@@ -13,17 +13,17 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 
 /** A client and three fake servers in a simulation. Every duration in a test is simulated time. */
-abstract class SimulatedClientTest {
+public abstract class SimulatedClientTest {
   static final Duration AWAIT_TIMEOUT = Duration.ofMinutes(10);
   static final ClientOptions OPTIONS = ClientOptions.forSeeds("server0:1,server1:1");
 
   Simulation simulation;
-  SimulatedNetwork network;
-  FakeCluster cluster;
+  public SimulatedNetwork network;
+  public FakeCluster cluster;
   FakeServer firstServer;
   SimulatedProcess clientProcess;
   RegionStoreClient client;
-  AsyncTable table;
+  public AsyncTable table;
 
   @BeforeEach
   final void startDefaultCluster() {
@@ -45,7 +45,7 @@ abstract class SimulatedClientTest {
     table = client.getAsyncTable(FakeCluster.TABLE_NAME);
   }
 
-  final <T> T await(CompletableFuture<T> future) {
+  public final <T> T await(CompletableFuture<T> future) {
     return simulation.await(future, AWAIT_TIMEOUT);
   }
 
@@ -53,16 +53,16 @@ abstract class SimulatedClientTest {
     return simulation.await(future, Duration.ofMillis(timeoutMillis));
   }
 
-  final void runForMillis(long durationMillis) {
+  public final void runForMillis(long durationMillis) {
     simulation.runFor(Duration.ofMillis(durationMillis));
   }
 
-  final CompletableFuture<Void> putValue(String key, String value) {
+  public final CompletableFuture<Void> putValue(String key, String value) {
     return table.put(key, "f", "q", value);
   }
 
   /** Writes the rows 0 to {@code rowCount - 1}, and returns their keys. */
-  final List<String> writeRows(int rowCount) {
+  public final List<String> writeRows(int rowCount) {
     List<String> keys = IntStream.range(0, rowCount).mapToObj(index -> formatKey(index)).toList();
     await(table.mutateBatch(keys.stream().map(key -> createMutation(key, key)).toList()))
         .throwIfFailed();

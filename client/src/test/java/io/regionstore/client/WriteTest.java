@@ -3,6 +3,7 @@ package io.regionstore.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.regionstore.client.internal.routing.RequestGrouper;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.WriteRequest;

@@ -31,7 +31,7 @@ public final class DeploymentCheck {
    * A member responds to a read of this node, which ZooKeeper creates empty, with its setting
    * {@code coordinators}. The caller's own setting may name proxies.
    */
-  static final String MEMBERS_PATH = "/zookeeper";
+  public static final String MEMBERS_PATH = "/zookeeper";
 
   private final RandomGenerator random;
   private OptionalLong expectedId = OptionalLong.empty();

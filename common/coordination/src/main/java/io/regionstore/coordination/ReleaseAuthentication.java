@@ -30,7 +30,7 @@ public final class ReleaseAuthentication implements AuthenticationProvider {
   }
 
   /** Applies to every member that starts in this JVM afterwards. */
-  static void requireAnnouncement() {
+  public static void requireAnnouncement() {
     System.setProperty(PROVIDER_PROPERTY, ReleaseAuthentication.class.getName());
     ProviderRegistry.addOrUpdateProvider(PROVIDER_PROPERTY);
     System.setProperty(AuthenticationHelper.ENFORCE_AUTH_SCHEMES, SCHEME);

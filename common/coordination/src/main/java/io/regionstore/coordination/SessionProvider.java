@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * members race to replace it. Opening a session is a write, so the winner's member is in a working
  * quorum, and no call waits for the timeout of a dead one. Confined to the event loop.
  */
-final class SessionProvider {
+public final class SessionProvider {
   private static final Logger LOGGER = LoggerFactory.getLogger(SessionProvider.class);
   private static final int MIN_CONNECT_CHECKS = 5;
   private static final int MAX_CONNECT_CHECKS = 40;
@@ -66,7 +66,7 @@ final class SessionProvider {
   private int failureCount;
   private int timeoutCount;
 
-  SessionProvider(
+  public SessionProvider(
       Environment environment, Supplier<List<Address>> memberSupplier, Duration checkInterval) {
     this.loop = environment.getEventLoop();
     this.random = environment.getRandom();
@@ -78,7 +78,7 @@ final class SessionProvider {
   }
 
   /** Returns an established session, or fails with {@code UNAVAILABLE}. */
-  CompletableFuture<ZooKeeperSession> awaitSession() {
+  public CompletableFuture<ZooKeeperSession> awaitSession() {
     if (session != null && !session.isClosed()) {
       return completedFuture(session);
     }
@@ -89,7 +89,7 @@ final class SessionProvider {
     return search;
   }
 
-  void close() {
+  public void close() {
     failSearch(new StoreException(ErrorCode.UNAVAILABLE, "the coordination store is closed"));
     if (session != null) {
       session.close("the store is closed");

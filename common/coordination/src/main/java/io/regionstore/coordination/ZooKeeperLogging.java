@@ -7,11 +7,11 @@ import org.slf4j.LoggerFactory;
  * Disables the logging of ZooKeeper, which logs every election step and refused connection with a
  * stack trace.
  */
-final class ZooKeeperLogging {
+public final class ZooKeeperLogging {
   private ZooKeeperLogging() {}
 
   /** Keeps only ZooKeeper's errors, unless the logging configuration sets a level for it. */
-  static void applyDefaultLevel() {
+  public static void applyDefaultLevel() {
     setDefaultLevel("org.apache.zookeeper", Level.ERROR);
     // It reports each lost follower as an unexpected error.
     setDefaultLevel("org.apache.zookeeper.server.quorum.LearnerHandler", Level.OFF);

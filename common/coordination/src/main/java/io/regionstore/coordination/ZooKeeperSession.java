@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Confined to the event loop. Futures complete in the order in which the member responded.
  */
-final class ZooKeeperSession {
+public final class ZooKeeperSession {
   /** The result of a request. {@code value} may be null unless {@code code} is {@code OK}. */
   record Reply<T>(Code code, @Nullable T value) {}
 
@@ -161,7 +161,7 @@ final class ZooKeeperSession {
   }
 
   /** Commits an empty transaction. */
-  CompletableFuture<?> sendBarrier() {
+  public CompletableFuture<?> sendBarrier() {
     pendingBarrierCount++;
     return send(BARRIER).whenComplete((_, _) -> pendingBarrierCount--);
   }

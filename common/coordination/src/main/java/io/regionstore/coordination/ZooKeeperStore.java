@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
   /** Path and value together. A member drops a connection whose request reaches 1 MiB. */
-  static final int MAX_RECORD_BYTES = 1_000_000;
+  public static final int MAX_RECORD_BYTES = 1_000_000;
 
   /** No attempt of a call starts later than this. */
   private static final Duration RETRY_WINDOW = Duration.ofSeconds(5);
@@ -58,7 +58,7 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
   /** A barrier that has not been sent, so that any call which begins now may use it. */
   private @Nullable CompletableFuture<ZooKeeperSession> nextBarrier;
 
-  ZooKeeperStore(Environment environment, List<Address> members, Duration checkInterval) {
+  public ZooKeeperStore(Environment environment, List<Address> members, Duration checkInterval) {
     this(environment, () -> members, checkInterval);
   }
 

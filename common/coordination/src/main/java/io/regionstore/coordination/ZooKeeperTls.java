@@ -47,7 +47,7 @@ public final class ZooKeeperTls {
     }
   }
 
-  /** Must precede the creation of every {@link Coordinator} and {@link ZooKeeperStore}. */
+  /** Must precede the creation of every {@code Coordinator} and {@link ZooKeeperStore}. */
   public static void enableTls(Credential credential) {
     context = credential.buildJdkContext(credential::configureClient);
     for (String prefix : List.of("zookeeper.ssl.", "zookeeper.ssl.quorum.")) {

@@ -73,7 +73,7 @@ class LargeRowTest {
   void rewritesNoRowWhileAnAgeLimitIsBeingRelaxed() {
     fillRow("row");
     TableSchema.Builder schema = fixture.schema.toBuilder();
-    schema.getPendingDropBuilder().setSuspendsReads(true);
+    schema.getPendingSchemaChangeBuilder().setSuspendsReads(true);
     fixture.schema = schema.build();
 
     assertThatThrownBy(() -> writeValue("row", "q0"))

@@ -11,7 +11,7 @@ import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
 import io.regionstore.client.Table;
 import io.regionstore.client.TableDefinition;
-import io.regionstore.region.RegionSettings;
+import io.regionstore.region.core.RegionSettings;
 import io.regionstore.rpc.LocalPorts;
 import io.regionstore.storage.StorageSettings;
 import java.io.IOException;

@@ -1,10 +1,10 @@
 package io.regionstore.launcher;
 
 import io.regionstore.coordination.CoordinationStore;
-import io.regionstore.coordination.Coordinator;
 import io.regionstore.coordination.CoordinatorDiscovery;
 import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.coordination.ZooKeeperStore;
+import io.regionstore.coordinator.Coordinator;
 import io.regionstore.monitoring.configuration.ConfigurationReplica;
 import io.regionstore.monitoring.configuration.ConfigurationStore;
 import io.regionstore.monitoring.configuration.RegisteringStore;

@@ -1,9 +1,9 @@
 package io.regionstore.launcher;
 
 import io.regionstore.fileservice.FileServiceSettings;
-import io.regionstore.master.MasterSettings;
+import io.regionstore.master.term.MasterSettings;
 import io.regionstore.monitoring.configuration.SettingTarget;
-import io.regionstore.region.RegionSettings;
+import io.regionstore.region.core.RegionSettings;
 import io.regionstore.runtime.Setting;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;

@@ -3,7 +3,7 @@ package io.regionstore.launcher;
 import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.gateway.GatewaySettings;
-import io.regionstore.region.RegionSettings;
+import io.regionstore.region.core.RegionSettings;
 import io.regionstore.rpc.LocalPorts;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Settings;

@@ -1,7 +1,7 @@
 package io.regionstore.launcher;
 
 import io.regionstore.coordination.CoordinationStore;
-import io.regionstore.coordination.DiskHook;
+import io.regionstore.coordinator.DiskHook;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.Environment;

@@ -2,7 +2,7 @@ package io.regionstore.launcher;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
-import io.regionstore.region.RegionSettings;
+import io.regionstore.region.core.RegionSettings;
 import io.regionstore.regionserver.ShardSettings;
 import io.regionstore.runtime.Settings;
 import io.regionstore.storage.StorageSettings;

@@ -1,7 +1,7 @@
 package io.regionstore.launcher;
 
-import io.regionstore.coordination.Coordinator;
 import io.regionstore.coordination.ProcessContext;
+import io.regionstore.coordinator.Coordinator;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.disk.LocalDisk;
 import io.regionstore.fileservice.disk.ReservingDisk;

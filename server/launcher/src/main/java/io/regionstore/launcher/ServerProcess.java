@@ -1,6 +1,6 @@
 package io.regionstore.launcher;
 
-import io.regionstore.coordination.Coordinator;
+import io.regionstore.coordinator.Coordinator;
 import io.regionstore.fileservice.server.FileServer;
 import io.regionstore.gateway.Gateway;
 import io.regionstore.gateway.GatewaySettings;

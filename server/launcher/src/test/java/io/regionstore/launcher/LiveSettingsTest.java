@@ -3,7 +3,7 @@ package io.regionstore.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.regionstore.region.RegionSettings;
+import io.regionstore.region.core.RegionSettings;
 import io.regionstore.rpc.AuditLog;
 import io.regionstore.runtime.Settings;
 import io.regionstore.storage.StorageSettings;

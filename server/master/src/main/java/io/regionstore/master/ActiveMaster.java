@@ -6,6 +6,46 @@ import io.regionstore.fileservice.repair.FileRepairer;
 import io.regionstore.log.LogService;
 import io.regionstore.log.ReplicatedLogService;
 import io.regionstore.log.WriteAheadLog;
+import io.regionstore.master.backup.BackupAdmin;
+import io.regionstore.master.backup.BackupJobManager;
+import io.regionstore.master.backup.BackupJobRun;
+import io.regionstore.master.balance.Balancer;
+import io.regionstore.master.clock.ClockVoters;
+import io.regionstore.master.clock.ClusterClock;
+import io.regionstore.master.gc.GarbageCollector;
+import io.regionstore.master.gc.MetadataReferences;
+import io.regionstore.master.gc.OrphanSweeper;
+import io.regionstore.master.membership.FailoverProbes;
+import io.regionstore.master.membership.MapPublisher;
+import io.regionstore.master.membership.PolicyPropagator;
+import io.regionstore.master.membership.ServerMonitor;
+import io.regionstore.master.membership.StalledDrainDetector;
+import io.regionstore.master.recovery.Reconciler;
+import io.regionstore.master.recovery.ServerRecovery;
+import io.regionstore.master.recovery.SplitResolver;
+import io.regionstore.master.recovery.TakeoverPriorities;
+import io.regionstore.master.snapshot.SnapshotAdmin;
+import io.regionstore.master.snapshot.SnapshotCleaner;
+import io.regionstore.master.snapshot.SnapshotLeases;
+import io.regionstore.master.status.CheckScheduler;
+import io.regionstore.master.status.ConsistencyChecker;
+import io.regionstore.master.status.StatusCollector;
+import io.regionstore.master.status.StatusReporter;
+import io.regionstore.master.store.GrowthLimiter;
+import io.regionstore.master.store.MetadataRegion;
+import io.regionstore.master.store.MetadataState;
+import io.regionstore.master.store.MetadataStore;
+import io.regionstore.master.store.PendingRequestLimiter;
+import io.regionstore.master.store.RootStorage;
+import io.regionstore.master.store.ServerList;
+import io.regionstore.master.store.SnapshotWriter;
+import io.regionstore.master.table.MergeCoordinator;
+import io.regionstore.master.table.RegionAdmin;
+import io.regionstore.master.table.TableAdmin;
+import io.regionstore.master.table.UndoExpirer;
+import io.regionstore.master.table.UndoSnapshots;
+import io.regionstore.master.term.MasterSettings;
+import io.regionstore.master.term.MasterTerm;
 import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.ClusterStatus;
 import io.regionstore.protocol.CommitRequest;
@@ -44,7 +84,7 @@ final class ActiveMaster {
   final ConsistencyChecker checker;
   final CheckScheduler checkScheduler;
   final PendingRequestLimiter requestLimiter;
-  final SnapshotCollector snapshotCollector;
+  final StatusCollector statusCollector;
   private final MetadataStore store;
   private final MapPublisher publisher;
   private final ServerRecovery recovery;
@@ -94,8 +134,8 @@ final class ActiveMaster {
             clock::estimateTimeMicros,
             new BackupJobRun.Services(backupAdmin, snapshotAdmin, tableAdmin, monitor));
     statusReporter = new StatusReporter(term, store, metadataRegion, monitor);
-    snapshotCollector =
-        new SnapshotCollector(
+    statusCollector =
+        new StatusCollector(
             term, store.getState(), monitor, clock, splitResolver, fileService, repairer);
     checker =
         new ConsistencyChecker(
@@ -117,7 +157,7 @@ final class ActiveMaster {
     new SnapshotCleaner(term, store).start();
     undoExpirer.start();
     snapshotLeases.start();
-    term.runInBackground(undoSnapshots.rollBackPendingDrops(), "rolling back drops");
+    term.runInBackground(undoSnapshots.rollBackPendingSchemaChanges(), "rolling back drops");
     term.runInBackground(tableAdmin.finishDrops(), "finishing a drop");
     term.addCleanup(repairer::close);
   }
@@ -226,7 +266,7 @@ final class ActiveMaster {
       return Optional.of("its log is stalled while other logs progress");
     }
     if (recovery.isFenceBlockedByPartition(fileService.getLiveFileServerCount())
-        && doesStandbyReachMissedFileServer()) {
+        && doesStandbyReachUnreachableFileServer()) {
       return Optional.of(
           "it cannot fence a log, and reaches fewer file servers than other servers");
     }
@@ -238,7 +278,7 @@ final class ActiveMaster {
         : Optional.empty();
   }
 
-  private boolean doesStandbyReachMissedFileServer() {
+  private boolean doesStandbyReachUnreachableFileServer() {
     List<String> ownMissedNames = fileService.getDirectory().listMissedServerNames();
     return monitor.getStandbyReports().hasReport(names -> !names.containsAll(ownMissedNames));
   }

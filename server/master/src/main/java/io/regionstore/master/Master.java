@@ -8,6 +8,10 @@ import io.regionstore.backup.StorageProvider;
 import io.regionstore.coordination.PolicyRefresher;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.coordination.WallClockService;
+import io.regionstore.master.status.ClusterStatusView;
+import io.regionstore.master.status.ServerActivity;
+import io.regionstore.master.store.MetadataRegion;
+import io.regionstore.master.term.MasterSettings;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.BackupMethods;
 import io.regionstore.protocol.ClusterInfo;
@@ -199,7 +203,7 @@ public final class Master implements Service {
     election.setCertificateCheck(hasValidCertificate);
   }
 
-  /** Call it before {@link #start}. See {@link PolicyPropagator}. */
+  /** Call it before {@link #start}. See {@code PolicyPropagator}. */
   public void setPolicyRefresher(PolicyRefresher policyRefresher) {
     election.setPolicyRefresher(policyRefresher);
   }
@@ -221,16 +225,15 @@ public final class Master implements Service {
 
   /** Passes the servers' reports of every later term to {@code listener}. Call it before start. */
   public void setActivityListener(Consumer<ServerActivity> listener) {
-    election.addActivationListener(
-        master -> master.snapshotCollector.setActivityListener(listener));
+    election.addActivationListener(master -> master.statusCollector.setActivityListener(listener));
   }
 
   /** Returns the state of the cluster for monitoring, or nothing unless this master is active. */
-  public CompletableFuture<Optional<ClusterSnapshot>> takeSnapshot() {
+  public CompletableFuture<Optional<ClusterStatusView>> takeSnapshot() {
     ActiveMaster master = election.findActiveMaster();
     return master == null
         ? completedFuture(Optional.empty())
-        : master.snapshotCollector.takeSnapshot().thenApply(Optional::of);
+        : master.statusCollector.takeSnapshot().thenApply(Optional::of);
   }
 
   /** Starts to remove processes from the vote on cluster time, if this master is active. */

@@ -3,6 +3,8 @@ package io.regionstore.master;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.regionstore.master.store.MetadataRegion;
+import io.regionstore.master.store.MetadataRow;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.AlterTableRequest;
 import io.regionstore.protocol.DataMethods;

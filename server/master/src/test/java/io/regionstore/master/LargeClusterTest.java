@@ -2,6 +2,14 @@ package io.regionstore.master;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.master.store.MetadataRows;
+import io.regionstore.master.store.MetadataState;
+import io.regionstore.master.store.MetadataStorage;
+import io.regionstore.master.store.MetadataStore;
+import io.regionstore.master.store.RowChange;
+import io.regionstore.master.store.ServerRecord;
+import io.regionstore.master.term.MasterSettings;
+import io.regionstore.master.term.MasterTerm;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.AlterTableRequest;
 import io.regionstore.protocol.ClusterMethods;

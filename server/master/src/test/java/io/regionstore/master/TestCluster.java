@@ -7,6 +7,11 @@ import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.FileService;
 import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.fileservice.server.FileServer;
+import io.regionstore.master.store.MetadataFixture;
+import io.regionstore.master.store.MetadataRegion;
+import io.regionstore.master.store.MetadataRow;
+import io.regionstore.master.store.MetadataSize;
+import io.regionstore.master.term.MasterTerm;
 import io.regionstore.metadata.MasterRegistry;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.AlterTableRequest;
@@ -60,21 +65,21 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A simulated cluster of the production roles, with a minimal client for one table. */
-final class TestCluster {
-  static final String TABLE_NAME = "readings";
-  static final Duration TIMEOUT = Duration.ofSeconds(60);
+public final class TestCluster {
+  public static final String TABLE_NAME = "readings";
+  public static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration DATA_TIMEOUT = Duration.ofMillis(100);
 
-  final Simulation simulation;
-  final ProcessContext client;
-  final FileServiceClient fileService;
+  public final Simulation simulation;
+  public final ProcessContext client;
+  public final FileServiceClient fileService;
 
   /** Takes the name of the master or region server that reads the policy. */
-  Function<String, CompletableFuture<Void>> policyReader = _ -> Futures.completedVoid();
+  public Function<String, CompletableFuture<Void>> policyReader = _ -> Futures.completedVoid();
 
   /** The gate of the processes that start later. */
-  FeatureGate features = new FeatureGate(Feature.SUPPORTED_LEVEL);
+  public FeatureGate features = new FeatureGate(Feature.SUPPORTED_LEVEL);
 
   private final Map<String, SimulatedProcess> processesByName = new TreeMap<>();
   private final Map<String, Service> servicesByName = new TreeMap<>();
@@ -83,7 +88,7 @@ final class TestCluster {
   private TableSchema schema = TableSchema.getDefaultInstance();
 
   /** Starts three file servers, two masters and the region servers. */
-  TestCluster(long seed, int regionServerCount, Map<String, String> settingValues) {
+  public TestCluster(long seed, int regionServerCount, Map<String, String> settingValues) {
     simulation = new Simulation(seed);
     settings = new Settings(settingValues);
     client = simulation.startProcess("client", settings).getContext();
@@ -93,16 +98,16 @@ final class TestCluster {
     waitUntil(() -> getStatus().getRegionServersCount() == regionServerCount);
   }
 
-  static Address getAddress(String name) {
+  public static Address getAddress(String name) {
     return Simulation.getDefaultAddress(name);
   }
 
   /** Starts the process whose role its name gives. */
-  void start(String name) {
+  public void start(String name) {
     start(name, getAddress(name));
   }
 
-  void start(String name, Address address) {
+  public void start(String name, Address address) {
     SimulatedProcess process = simulation.startProcess(name, address, settings);
     ProcessContext context = process.getContext().withFeatures(features);
     Service service =
@@ -126,24 +131,24 @@ final class TestCluster {
   }
 
   /** Changes a setting of the processes that start later. */
-  void setSetting(Setting<?> setting, String value) {
+  public void setSetting(Setting<?> setting, String value) {
     settings = settings.withValue(setting, value);
   }
 
-  void stop(String name) {
+  public void stop(String name) {
     simulation.await(servicesByName.get(name).stop(), TIMEOUT);
     getProcess(name).kill();
   }
 
-  SimulatedProcess getProcess(String name) {
+  public SimulatedProcess getProcess(String name) {
     return processesByName.get(name);
   }
 
-  List<String> listProcessNames() {
+  public List<String> listProcessNames() {
     return List.copyOf(processesByName.keySet());
   }
 
-  MasterRecord getMasterRecord() {
+  public MasterRecord getMasterRecord() {
     return await(
         retry(
             () ->
@@ -152,30 +157,31 @@ final class TestCluster {
                     .thenApply(Optional::orElseThrow)));
   }
 
-  SimulatedProcess getActiveMaster() {
+  public SimulatedProcess getActiveMaster() {
     return getProcess(getMasterRecord().getName());
   }
 
-  <Q, R> R callMaster(RpcMethod<Q, R> method, Q request) {
+  public <Q, R> R callMaster(RpcMethod<Q, R> method, Q request) {
     return await(startCall(method, request));
   }
 
-  <Q, R> CompletableFuture<R> startCall(RpcMethod<Q, R> method, Q request) {
+  public <Q, R> CompletableFuture<R> startCall(RpcMethod<Q, R> method, Q request) {
     return retry(() -> sendToMaster(method, request, CALL_TIMEOUT));
   }
 
-  List<MetadataRow> listMetadataRows() {
+  public List<MetadataRow> listMetadataRows() {
     return MetadataRegion.decodeRows(
         callMaster(DataMethods.SCAN, ScanRequest.newBuilder().setSchemaVersion(1).build()));
   }
 
-  long estimateMetadataBytes() {
+  public long estimateMetadataBytes() {
     return listMetadataRows().stream()
         .mapToLong(row -> MetadataSize.estimateRowSize(row).heapBytes())
         .sum();
   }
 
-  <Q, R> CompletableFuture<R> sendToMaster(RpcMethod<Q, R> method, Q request, Duration timeout) {
+  public <Q, R> CompletableFuture<R> sendToMaster(
+      RpcMethod<Q, R> method, Q request, Duration timeout) {
     return new MasterRegistry(client.coordinationStore())
         .read()
         .thenCompose(
@@ -187,7 +193,7 @@ final class TestCluster {
                         .call(Address.parse(leader.get().getAddress()), method, request, timeout));
   }
 
-  static CreateTableRequest createTableRequest(int regionCount) {
+  public static CreateTableRequest createTableRequest(int regionCount) {
     return CreateTableRequest.newBuilder()
         .setRequestId(1)
         .setSchema(
@@ -202,67 +208,67 @@ final class TestCluster {
   }
 
   /** Creates regions of 10 keys each. */
-  TableSchema createTable(int regionCount) {
+  public TableSchema createTable(int regionCount) {
     schema = callMaster(AdminMethods.CREATE_TABLE, createTableRequest(regionCount));
     return schema;
   }
 
-  void alterTable(AlterTableRequest.Builder request) {
+  public void alterTable(AlterTableRequest.Builder request) {
     schema = callMaster(AdminMethods.ALTER_TABLE, request.setTableName(TABLE_NAME).build());
   }
 
-  long getTableId() {
+  public long getTableId() {
     return schema.getTableId();
   }
 
-  void callForTable(RpcMethod<TableRequest, Empty> method) {
+  public void callForTable(RpcMethod<TableRequest, Empty> method) {
     callMaster(method, TableRequest.newBuilder().setTableName(TABLE_NAME).build());
   }
 
-  void compactTable() {
+  public void compactTable() {
     callMaster(
         AdminMethods.COMPACT_TABLE,
         CompactTableRequest.newBuilder().setTableName(TABLE_NAME).build());
   }
 
-  static SplitRegionRequest createSplitRequest(int key) {
+  public static SplitRegionRequest createSplitRequest(int key) {
     return SplitRegionRequest.newBuilder()
         .setTableName(TABLE_NAME)
         .setKey(MetadataFixture.createKey(key))
         .build();
   }
 
-  List<RegionSummary> listRegions() {
+  public List<RegionSummary> listRegions() {
     return callMaster(
             AdminMethods.LIST_REGIONS, TableRequest.newBuilder().setTableName(TABLE_NAME).build())
         .getRegionsList();
   }
 
-  ClusterStatus getStatus() {
+  public ClusterStatus getStatus() {
     return callMaster(AdminMethods.GET_CLUSTER_STATUS, Empty.getDefaultInstance());
   }
 
-  List<Integer> countRegionsPerServer() {
+  public List<Integer> countRegionsPerServer() {
     return getStatus().getRegionServersList().stream().map(ServerSummary::getRegionCount).toList();
   }
 
   /** Returns whether cluster time has stepped within the step delay, even if it has returned. */
-  boolean hasClockStep() {
+  public boolean hasClockStep() {
     return listMetadataRows().stream()
         .anyMatch(row -> row.getClockState().getOffsets().getPreviousOffsetsCount() > 0);
   }
 
-  long getClusterTimeErrorMicros() {
+  public long getClusterTimeErrorMicros() {
     return callMaster(AdminMethods.GET_CLOCK_STATUS, Empty.getDefaultInstance())
             .getClusterTimeMicros()
         - client.environment().getWallClockMicros();
   }
 
-  CheckReport check() {
+  public CheckReport check() {
     return callMaster(AdminMethods.CHECK, Empty.getDefaultInstance());
   }
 
-  Set<Long> listStoreFileIds() {
+  public Set<Long> listStoreFileIds() {
     return await(fileService.listFiles()).stream()
         .filter(
             file ->
@@ -273,29 +279,29 @@ final class TestCluster {
   }
 
   /** Writes the keys below {@code rowCount}, each with itself as the value. */
-  void writeRows(int rowCount) {
+  public void writeRows(int rowCount) {
     writeKeys(createKeys(rowCount));
   }
 
-  void writeKeys(List<ByteString> keys) {
+  public void writeKeys(List<ByteString> keys) {
     awaitRows(keys, this::writeRow);
   }
 
   /** Makes one attempt to write {@code key}. */
-  WriteResponse attemptWrite(ByteString key) {
+  public WriteResponse attemptWrite(ByteString key) {
     return await(locateKey(key).thenCompose(address -> sendWrite(address, key)));
   }
 
   /** Waits until every key below {@code rowCount} is served, and fails if one has no row. */
-  void assertRows(int rowCount) {
+  public void assertRows(int rowCount) {
     assertKeys(createKeys(rowCount));
   }
 
-  void assertKeys(List<ByteString> keys) {
+  public void assertKeys(List<ByteString> keys) {
     awaitRows(keys, this::checkRow);
   }
 
-  void waitUntil(BooleanSupplier condition) {
+  public void waitUntil(BooleanSupplier condition) {
     long deadlineNanos = simulation.getNowNanos() + TIMEOUT.toNanos();
     while (!condition.getAsBoolean()) {
       assertThat(simulation.getNowNanos())
@@ -305,7 +311,7 @@ final class TestCluster {
     }
   }
 
-  <T> T await(CompletableFuture<T> future) {
+  public <T> T await(CompletableFuture<T> future) {
     return simulation.await(future, TIMEOUT);
   }
 

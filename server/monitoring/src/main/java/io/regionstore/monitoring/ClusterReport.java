@@ -1,7 +1,7 @@
 package io.regionstore.monitoring;
 
 import io.regionstore.fileservice.FileServerSummary;
-import io.regionstore.master.ClusterSnapshot;
+import io.regionstore.master.status.ClusterStatusView;
 import io.regionstore.monitoring.RegionRow.Totals;
 import io.regionstore.runtime.MetricSink;
 import java.util.HashMap;
@@ -12,18 +12,18 @@ import java.util.TreeMap;
 
 /** The aggregates of one snapshot, which the console and the master's metrics share. */
 final class ClusterReport {
-  private final ClusterSnapshot snapshot;
+  private final ClusterStatusView snapshot;
   private final Map<String, List<RegionRow>> rowsByTableName = new TreeMap<>();
   private final Map<Long, String> tableNamesById = new HashMap<>();
   private final Map<Long, Totals> totalsByServerId = new HashMap<>();
 
-  ClusterReport(ClusterSnapshot snapshot) {
+  ClusterReport(ClusterStatusView snapshot) {
     this.snapshot = snapshot;
-    var serversById = new HashMap<Long, ClusterSnapshot.Server>();
-    for (ClusterSnapshot.Server server : snapshot.servers()) {
+    var serversById = new HashMap<Long, ClusterStatusView.Server>();
+    for (ClusterStatusView.Server server : snapshot.servers()) {
       server.regionsByServerId().keySet().forEach(serverId -> serversById.put(serverId, server));
     }
-    for (ClusterSnapshot.Table table : snapshot.tables()) {
+    for (ClusterStatusView.Table table : snapshot.tables()) {
       List<RegionRow> rows =
           table.regions().stream()
               .map(record -> RegionRow.join(record, serversById.get(record.getOwnerId())))
@@ -46,7 +46,7 @@ final class ClusterReport {
     return name != null ? name : "(table " + tableId + ")";
   }
 
-  Totals getServerTotals(ClusterSnapshot.Server server) {
+  Totals getServerTotals(ClusterStatusView.Server server) {
     return server.regionsByServerId().keySet().stream()
         .map(serverId -> totalsByServerId.getOrDefault(serverId, Totals.ZERO))
         .reduce(Totals.ZERO, Totals::add);

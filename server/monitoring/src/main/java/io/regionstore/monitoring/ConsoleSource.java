@@ -1,7 +1,7 @@
 package io.regionstore.monitoring;
 
-import io.regionstore.master.ClusterSnapshot;
 import io.regionstore.master.Master;
+import io.regionstore.master.status.ClusterStatusView;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.NodeList;
@@ -32,7 +32,7 @@ final class ConsoleSource {
         callOwnHandler(AdminMethods.LIST_NODES, NodeList.getDefaultInstance());
     CompletableFuture<NodeWaitList> waits =
         callOwnHandler(AdminMethods.LIST_NODE_WAITS, NodeWaitList.getDefaultInstance());
-    CompletableFuture<Optional<ClusterSnapshot>> snapshot = master.takeSnapshot();
+    CompletableFuture<Optional<ClusterStatusView>> snapshot = master.takeSnapshot();
     return CompletableFuture.allOf(nodes, waits, snapshot)
         .thenApply(
             _ ->

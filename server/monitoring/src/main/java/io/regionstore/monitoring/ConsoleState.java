@@ -1,6 +1,6 @@
 package io.regionstore.monitoring;
 
-import io.regionstore.master.ClusterSnapshot;
+import io.regionstore.master.status.ClusterStatusView;
 import io.regionstore.monitoring.history.HistorySnapshot;
 import io.regionstore.protocol.NodeSummary;
 import io.regionstore.rpc.Address;
@@ -17,7 +17,7 @@ import java.util.Optional;
  */
 record ConsoleState(
     String masterName,
-    Optional<ClusterSnapshot> snapshot,
+    Optional<ClusterStatusView> snapshot,
     Optional<Address> activeMaster,
     List<NodeSummary> nodes,
     List<String> waits,

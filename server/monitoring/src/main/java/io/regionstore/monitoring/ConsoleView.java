@@ -1,7 +1,7 @@
 package io.regionstore.monitoring;
 
 import io.regionstore.fileservice.FileHealthReport;
-import io.regionstore.master.ClusterSnapshot;
+import io.regionstore.master.status.ClusterStatusView;
 import io.regionstore.monitoring.RegionRow.Totals;
 import io.regionstore.monitoring.history.HistorySnapshot;
 import io.regionstore.protocol.GrowthRestriction;
@@ -36,8 +36,8 @@ record ConsoleView(
     Page<SplitView> splits,
     int garbageCount,
     @Nullable FileHealthView fileHealth) {
-  private static final ClusterSnapshot EMPTY_SNAPSHOT =
-      new ClusterSnapshot(
+  private static final ClusterStatusView EMPTY_SNAPSHOT =
+      new ClusterStatusView(
           0,
           List.of(),
           List.of(),
@@ -59,7 +59,7 @@ record ConsoleView(
   }
 
   static ConsoleView create(ConsoleState state, ConsoleQuery query) {
-    ClusterSnapshot snapshot = state.snapshot().orElse(EMPTY_SNAPSHOT);
+    ClusterStatusView snapshot = state.snapshot().orElse(EMPTY_SNAPSHOT);
     HistorySnapshot history = state.history().selectWindow(query.window());
     var report = new ClusterReport(snapshot);
     Totals totals = report.getClusterTotals();

@@ -2,7 +2,7 @@ package io.regionstore.monitoring;
 
 import io.regionstore.fileservice.FileHealthReport;
 import io.regionstore.fileservice.FileServerSummary;
-import io.regionstore.master.ClusterSnapshot;
+import io.regionstore.master.status.ClusterStatusView;
 import io.regionstore.protocol.NodeRole;
 import io.regionstore.protocol.NodeSummary;
 import java.time.Duration;
@@ -92,7 +92,7 @@ final class HealthCheck {
                     "no master is active, so no region recovers, splits or moves"));
   }
 
-  private void checkSnapshot(ClusterSnapshot snapshot) {
+  private void checkSnapshot(ClusterStatusView snapshot) {
     if (snapshot.servers().isEmpty()) {
       addCause(Level.UNAVAILABLE, "no region server has joined");
     }
@@ -101,7 +101,7 @@ final class HealthCheck {
         "requests wait for a stalled log on",
         snapshot.servers().stream()
             .filter(server -> server.logStall().compareTo(MAX_LOG_STALL) > 0)
-            .map(ClusterSnapshot.Server::name));
+            .map(ClusterStatusView.Server::name));
     if (snapshot.oldestSplitAge().compareTo(MAX_SPLIT_AGE) > 0) {
       addCause(
           Level.DEGRADED,
@@ -126,7 +126,7 @@ final class HealthCheck {
   }
 
   private void checkFileServers(
-      ClusterSnapshot snapshot, FileServerSummary.State state, String problem) {
+      ClusterStatusView snapshot, FileServerSummary.State state, String problem) {
     List<String> downNames = streamNodeNames(NodeSummary.State.DOWN).toList();
     addNames(
         Level.DEGRADED,
@@ -183,7 +183,7 @@ final class HealthCheck {
     causes.add(new Cause(level, description));
   }
 
-  static long countOperationalDomains(ClusterSnapshot snapshot) {
+  static long countOperationalDomains(ClusterStatusView snapshot) {
     return snapshot.fileServers().stream()
         .filter(
             server ->

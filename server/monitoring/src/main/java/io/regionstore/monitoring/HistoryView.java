@@ -6,7 +6,7 @@ import io.regionstore.protocol.ClusterEvent;
 import io.regionstore.protocol.HistoryInterval;
 import io.regionstore.protocol.RequestTotals;
 import io.regionstore.protocol.SlowRequest;
-import io.regionstore.region.HotKeyCounter;
+import io.regionstore.region.core.HotKeyCounter;
 import io.regionstore.runtime.LatencyHistogram;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -2,8 +2,8 @@ package io.regionstore.monitoring;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.regionstore.master.ClusterSnapshot;
 import io.regionstore.master.Master;
+import io.regionstore.master.status.ClusterStatusView;
 import io.regionstore.monitoring.HttpEndpoint.Response;
 import io.regionstore.monitoring.HttpEndpoint.Route;
 import io.regionstore.monitoring.HttpEndpoint.Sensitivity;
@@ -153,7 +153,7 @@ public final class Monitoring {
           (double) directory.getTotalSpace());
     }
     if (target.service() instanceof Master master) {
-      Optional<ClusterSnapshot> snapshot = awaitOnLoop(master::takeSnapshot, LOOP_TIMEOUT);
+      Optional<ClusterStatusView> snapshot = awaitOnLoop(master::takeSnapshot, LOOP_TIMEOUT);
       scrape.addGauge("master.active", "1 on the active master", snapshot.isPresent() ? 1 : 0);
       snapshot.ifPresent(cluster -> new ClusterReport(cluster).reportMetrics(scrape));
     }

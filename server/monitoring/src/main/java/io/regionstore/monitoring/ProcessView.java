@@ -1,7 +1,7 @@
 package io.regionstore.monitoring;
 
 import io.regionstore.fileservice.FileServerSummary;
-import io.regionstore.master.ClusterSnapshot;
+import io.regionstore.master.status.ClusterStatusView;
 import io.regionstore.monitoring.RegionRow.Totals;
 import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.protocol.NodeRoles;
@@ -32,8 +32,8 @@ record ProcessView(
     @Nullable FileServerSummary fileServer) {
 
   static List<ProcessView> listProcesses(
-      List<NodeSummary> nodes, ClusterSnapshot snapshot, ClusterReport report) {
-    var serversByName = new HashMap<String, ClusterSnapshot.Server>();
+      List<NodeSummary> nodes, ClusterStatusView snapshot, ClusterReport report) {
+    var serversByName = new HashMap<String, ClusterStatusView.Server>();
     snapshot.servers().forEach(server -> serversByName.put(server.name(), server));
     var fileServersByName = new HashMap<String, FileServerSummary>();
     snapshot.fileServers().forEach(server -> fileServersByName.put(server.name(), server));
@@ -41,7 +41,7 @@ record ProcessView(
         .map(
             node -> {
               NodeIdentity identity = node.getIdentity();
-              ClusterSnapshot.Server server = serversByName.get(identity.getName());
+              ClusterStatusView.Server server = serversByName.get(identity.getName());
               return new ProcessView(
                   identity.getName(),
                   NodeRoles.formatRole(identity.getRole()),

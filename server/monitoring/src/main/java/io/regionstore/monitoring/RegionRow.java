@@ -2,8 +2,8 @@ package io.regionstore.monitoring;
 
 import static io.regionstore.protocol.FileReferences.sumSizes;
 
-import io.regionstore.master.ClusterSnapshot;
-import io.regionstore.master.RegionLoad;
+import io.regionstore.master.membership.RegionLoad;
+import io.regionstore.master.status.ClusterStatusView;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegionState;
@@ -46,7 +46,7 @@ record RegionRow(RegionRecord record, String serverName, RegionState state, Tota
     }
   }
 
-  static RegionRow join(RegionRecord record, ClusterSnapshot.@Nullable Server owner) {
+  static RegionRow join(RegionRecord record, ClusterStatusView.@Nullable Server owner) {
     RegionLoad load =
         owner == null
             ? null

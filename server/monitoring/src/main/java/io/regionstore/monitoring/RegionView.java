@@ -1,7 +1,7 @@
 package io.regionstore.monitoring;
 
 import com.google.protobuf.ByteString;
-import io.regionstore.master.ClusterSnapshot;
+import io.regionstore.master.status.ClusterStatusView;
 import io.regionstore.monitoring.RegionRow.Totals;
 import io.regionstore.protocol.ByteText;
 import io.regionstore.protocol.KeyRange;
@@ -53,7 +53,7 @@ record RegionView(
 
   /** Searches all tables for a region id or server name, or else the query's for a row key. */
   static List<Match> searchRegions(
-      ClusterReport report, List<ClusterSnapshot.Split> splits, ConsoleQuery query) {
+      ClusterReport report, List<ClusterStatusView.Split> splits, ConsoleQuery query) {
     String text = query.search();
     if (text.isEmpty()) {
       return List.of();
@@ -93,7 +93,7 @@ record RegionView(
   }
 
   private static Set<Long> collectDescendantIds(
-      List<ClusterSnapshot.Split> splits, String parentId) {
+      List<ClusterStatusView.Split> splits, String parentId) {
     var plansByParentId = new HashMap<String, SplitInTransition>();
     splits.stream()
         .filter(split -> split.report().getStep() == SplitStep.COMMITTED)

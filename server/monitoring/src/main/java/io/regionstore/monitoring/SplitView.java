@@ -1,6 +1,6 @@
 package io.regionstore.monitoring;
 
-import io.regionstore.master.ClusterSnapshot;
+import io.regionstore.master.status.ClusterStatusView;
 import io.regionstore.protocol.SplitInTransition;
 import io.regionstore.protocol.SplitReport;
 import io.regionstore.protocol.SplitStep;
@@ -28,9 +28,9 @@ record SplitView(
   private static final int MAX_ANCESTOR_COUNT = 3;
 
   static Page<SplitView> createPage(
-      List<ClusterSnapshot.Split> splits, LongFunction<String> getTableName, ConsoleQuery query) {
+      List<ClusterStatusView.Split> splits, LongFunction<String> getTableName, ConsoleQuery query) {
     var parentIdsByDaughterId = new HashMap<Long, Long>();
-    for (ClusterSnapshot.Split split : splits) {
+    for (ClusterStatusView.Split split : splits) {
       SplitInTransition plan = split.report().getSplit();
       listDaughterIds(plan).forEach(id -> parentIdsByDaughterId.put(id, plan.getParentId()));
     }
@@ -45,7 +45,7 @@ record SplitView(
   }
 
   private static SplitView fromSplit(
-      ClusterSnapshot.Split split,
+      ClusterStatusView.Split split,
       LongFunction<String> getTableName,
       Map<Long, Long> parentIdsByDaughterId) {
     SplitReport report = split.report();

@@ -5,7 +5,7 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.security.auth.module.UnixSystem;
-import io.regionstore.master.ClusterSnapshot;
+import io.regionstore.master.status.ClusterStatusView;
 import io.regionstore.protocol.HistoryInterval;
 import io.regionstore.protocol.SplitReport;
 import io.regionstore.protocol.SplitStep;
@@ -196,7 +196,7 @@ class ConsoleTest {
 
   @Test
   void findsOnlyDescendantsOfASplitParent() throws IOException {
-    ClusterSnapshot.Split lastSplit = Snapshots.createSplit(1, "b", SplitStep.COMMITTED);
+    ClusterStatusView.Split lastSplit = Snapshots.createSplit(1, "b", SplitStep.COMMITTED);
     SplitReport.Builder report = lastSplit.report().toBuilder();
     report.getSplitBuilder().setParentId(200);
     source.snapshot =
@@ -205,7 +205,7 @@ class ConsoleTest {
             1,
             "van-",
             List.of(
-                new ClusterSnapshot.Split("server-0", report.build(), Duration.ZERO),
+                new ClusterStatusView.Split("server-0", report.build(), Duration.ZERO),
                 Snapshots.createSplit(100, "c", SplitStep.COMMITTED)));
     browser.get("http://" + serveConsole(source) + "/#search=100");
 

@@ -1,7 +1,7 @@
 package io.regionstore.monitoring;
 
 import io.regionstore.fileservice.FileServerSummary;
-import io.regionstore.master.ClusterSnapshot;
+import io.regionstore.master.status.ClusterStatusView;
 import io.regionstore.monitoring.history.HistorySnapshot;
 import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.HistoryInterval;
@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 final class MockConsoleSource {
   static final long NOW_MILLIS = 1_800_000_000_000L;
 
-  volatile ClusterSnapshot snapshot = Snapshots.createSnapshot(2, 1, "van-", List.of());
+  volatile ClusterStatusView snapshot = Snapshots.createSnapshot(2, 1, "van-", List.of());
   volatile List<String> downNames = List.of();
   volatile List<HistoryInterval> intervals = List.of();
   volatile boolean isActive = true;
@@ -30,7 +30,7 @@ final class MockConsoleSource {
   volatile Optional<Address> otherMaster = Optional.empty();
 
   ConsoleState createState() {
-    ClusterSnapshot regions = snapshot;
+    ClusterStatusView regions = snapshot;
     List<FileServerSummary> fileServers =
         IntStream.rangeClosed(1, 4)
             .mapToObj(number -> createFileServer("file-server-" + number))
@@ -45,7 +45,7 @@ final class MockConsoleSource {
         .forEach(server -> nodes.add(createNode(server.name(), NodeRole.REGION_SERVER, "")));
     fileServers.forEach(server -> nodes.add(createNode(server.name(), NodeRole.FILE_SERVER, "")));
     var cluster =
-        new ClusterSnapshot(
+        new ClusterStatusView(
             regions.term(),
             regions.tables(),
             regions.servers(),

@@ -2,8 +2,8 @@ package io.regionstore.monitoring;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.fileservice.FileHealthReport;
-import io.regionstore.master.ClusterSnapshot;
-import io.regionstore.master.RegionLoad;
+import io.regionstore.master.membership.RegionLoad;
+import io.regionstore.master.status.ClusterStatusView;
 import io.regionstore.protocol.ClusterEvent;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.GrowthRestriction;
@@ -37,13 +37,13 @@ final class Snapshots {
    * Returns one table whose regions each hold a reference of 1 MiB, and are dealt to the servers in
    * turn. Without servers, three files are also under-replicated.
    */
-  static ClusterSnapshot createSnapshot(
-      int regionCount, int serverCount, String keyPrefix, List<ClusterSnapshot.Split> splits) {
-    List<ClusterSnapshot.Server> servers =
+  static ClusterStatusView createSnapshot(
+      int regionCount, int serverCount, String keyPrefix, List<ClusterStatusView.Split> splits) {
+    List<ClusterStatusView.Server> servers =
         IntStream.range(0, serverCount)
             .mapToObj(
                 id ->
-                    new ClusterSnapshot.Server(
+                    new ClusterStatusView.Server(
                         "server-" + id,
                         "127.0.0.1:1",
                         false,
@@ -77,10 +77,10 @@ final class Snapshots {
             .put((long) index, new RegionLoad(report, 0, index / 100.0));
       }
     }
-    return new ClusterSnapshot(
+    return new ClusterStatusView(
         1,
         List.of(
-            new ClusterSnapshot.Table(
+            new ClusterStatusView.Table(
                 TableSchema.newBuilder().setTableId(TABLE_ID).setName("readings").build(),
                 regions)),
         servers,
@@ -94,7 +94,7 @@ final class Snapshots {
   }
 
   /** Returns a split with a stall of 12.5 ms, whose daughters are numbered as in a binary heap. */
-  static ClusterSnapshot.Split createSplit(long parentId, String key, SplitStep step) {
+  static ClusterStatusView.Split createSplit(long parentId, String key, SplitStep step) {
     SplitInTransition.Builder plan =
         SplitInTransition.newBuilder()
             .setTableId(TABLE_ID)
@@ -102,7 +102,7 @@ final class Snapshots {
             .setSplitKey(ByteString.copyFromUtf8(key))
             .setLowerDaughterId(2 * parentId)
             .setUpperDaughterId(2 * parentId + 1);
-    return new ClusterSnapshot.Split(
+    return new ClusterStatusView.Split(
         "server-0",
         SplitReport.newBuilder().setSplit(plan).setStep(step).setStallNanos(12_500_000).build(),
         Duration.ZERO);

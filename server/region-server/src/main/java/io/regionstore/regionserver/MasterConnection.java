@@ -6,7 +6,7 @@ import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.CommitRequest;
 import io.regionstore.protocol.CommitResponse;
 import io.regionstore.protocol.Empty;
-import io.regionstore.region.MetadataCommitter;
+import io.regionstore.region.commit.MetadataCommitter;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;

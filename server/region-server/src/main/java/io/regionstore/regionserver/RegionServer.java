@@ -29,8 +29,8 @@ import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegisterRequest;
 import io.regionstore.protocol.RequestReport;
 import io.regionstore.protocol.TableSchema;
-import io.regionstore.region.ProcessBudgets;
 import io.regionstore.region.RegionHost;
+import io.regionstore.region.core.ProcessBudgets;
 import io.regionstore.regionserver.traffic.CallAccounting;
 import io.regionstore.regionserver.traffic.RateLimiter;
 import io.regionstore.regionserver.traffic.TableLabels;
@@ -430,7 +430,7 @@ public final class RegionServer implements Service {
             request.getIsReportRequested()
                 ? fileService.getDirectory().countOperationalServers()
                 : 0)
-        .addAllMissedFileServerNames(
+        .addAllUnreachableFileServerNames(
             request.getIsReportRequested()
                 ? fileService.getDirectory().listMissedServerNames()
                 : List.of())

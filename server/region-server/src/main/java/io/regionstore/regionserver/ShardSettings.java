@@ -1,7 +1,7 @@
 package io.regionstore.regionserver;
 
 import io.regionstore.log.LogSettings;
-import io.regionstore.region.RegionSettings;
+import io.regionstore.region.core.RegionSettings;
 import io.regionstore.runtime.Setting;
 import io.regionstore.runtime.Settings;
 import io.regionstore.storage.StorageSettings;

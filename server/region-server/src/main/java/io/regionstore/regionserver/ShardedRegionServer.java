@@ -4,7 +4,7 @@ import io.regionstore.backup.StorageProvider;
 import io.regionstore.coordination.PolicyRefresher;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.protocol.ConfigurationRecord;
-import io.regionstore.region.ProcessBudgets;
+import io.regionstore.region.core.ProcessBudgets;
 import io.regionstore.regionserver.traffic.RateLimiter;
 import io.regionstore.regionserver.traffic.TableLabels;
 import io.regionstore.runtime.EventLoop;

@@ -37,6 +37,47 @@ import io.regionstore.protocol.UpdateRequest;
 import io.regionstore.protocol.UpdateResponse;
 import io.regionstore.protocol.WriteRequest;
 import io.regionstore.protocol.WriteResponse;
+import io.regionstore.region.commit.CommitQueue;
+import io.regionstore.region.commit.JobCommitter;
+import io.regionstore.region.commit.MetadataCommitter;
+import io.regionstore.region.core.DeferredRejections;
+import io.regionstore.region.core.HostContext;
+import io.regionstore.region.core.ProcessBudgets;
+import io.regionstore.region.core.Region;
+import io.regionstore.region.core.RegionIndex;
+import io.regionstore.region.core.RegionSettings;
+import io.regionstore.region.core.RequestStatistics;
+import io.regionstore.region.core.SpillSpace;
+import io.regionstore.region.core.StoreFileAccess;
+import io.regionstore.region.core.TimestampSource;
+import io.regionstore.region.core.WriteAdmission;
+import io.regionstore.region.maintenance.CompactionScheduler;
+import io.regionstore.region.maintenance.Compactor;
+import io.regionstore.region.maintenance.DeletedRowScheduler;
+import io.regionstore.region.maintenance.FlushScheduler;
+import io.regionstore.region.maintenance.Flusher;
+import io.regionstore.region.maintenance.RangeMaintainer;
+import io.regionstore.region.recovery.LogReplayer;
+import io.regionstore.region.recovery.ReplayWarmup;
+import io.regionstore.region.request.MultiScanHandler;
+import io.regionstore.region.request.RangeDeleteHandler;
+import io.regionstore.region.request.ReadHandler;
+import io.regionstore.region.request.RequestPresorter;
+import io.regionstore.region.request.RequestRouter;
+import io.regionstore.region.request.RequestRunner;
+import io.regionstore.region.request.RequestScheduler;
+import io.regionstore.region.request.RowApplier;
+import io.regionstore.region.request.TimeoutExtensionRequester;
+import io.regionstore.region.request.UpdateHandler;
+import io.regionstore.region.request.WriteHandler;
+import io.regionstore.region.transition.LoadSplitScheduler;
+import io.regionstore.region.transition.Merger;
+import io.regionstore.region.transition.RegionAcceptor;
+import io.regionstore.region.transition.RegionIdAllocator;
+import io.regionstore.region.transition.RegionOpener;
+import io.regionstore.region.transition.RegionReleaser;
+import io.regionstore.region.transition.SizeSplitScheduler;
+import io.regionstore.region.transition.Splitter;
 import io.regionstore.rpc.AuditLog;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
@@ -64,7 +105,7 @@ import org.jspecify.annotations.Nullable;
 public final class RegionHost {
   private final HostContext host;
   private final RequestScheduler scheduler;
-  private final LongStepAnnouncer announcer;
+  private final TimeoutExtensionRequester announcer;
   private final ReadHandler readHandler;
   private final MultiScanHandler multiScanHandler;
   private final WriteHandler writeHandler;
@@ -108,8 +149,8 @@ public final class RegionHost {
             new RequestStatistics(process.environment().getEventLoop(), log.getLogId()),
             new ArrayList<>());
 
-    var heldRejections = new HeldRejections(process.environment().getEventLoop());
-    var router = new RequestRouter(host, process.address(), heldRejections);
+    var deferredRejections = new DeferredRejections(process.environment().getEventLoop());
+    var router = new RequestRouter(host, process.address(), deferredRejections);
     var spillSpace = new SpillSpace(fileService, cluster);
     var admission = new WriteAdmission(host, spillSpace);
     var applier = new RowApplier(host, admission);
@@ -118,7 +159,7 @@ public final class RegionHost {
             process.environment().getEventLoop(),
             host.getShardLimitBytes(RequestScheduler.MAX_QUEUED_BYTES),
             log::getPendingBytes);
-    announcer = new LongStepAnnouncer(process.environment().getEventLoop());
+    announcer = new TimeoutExtensionRequester(process.environment().getEventLoop());
     var runner =
         new RequestRunner(
             engine,
@@ -150,7 +191,7 @@ public final class RegionHost {
             commitQueue,
             new LogReplayer(host, logService, flusher, jobCommitter),
             flusher,
-            heldRejections);
+            deferredRejections);
     releaser = new RegionReleaser(host, process.transport(), flusher, commitQueue);
     acceptor = new RegionAcceptor(host, opener, commitQueue);
 

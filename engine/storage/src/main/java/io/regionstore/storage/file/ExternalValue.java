@@ -4,9 +4,9 @@ import com.google.protobuf.ByteString;
 import io.regionstore.storage.cache.BlockId;
 import io.regionstore.storage.cache.Cacheable;
 import io.regionstore.storage.row.Bytes;
+import io.regionstore.storage.row.CellHeaders;
 import io.regionstore.storage.row.CellIndex;
 import io.regionstore.storage.row.RetentionVersions;
-import io.regionstore.storage.row.RowOutlines;
 import io.regionstore.storage.row.Slice;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The pointer takes the value's position in the data block. A value that looks like a pointer is
  * always external.
  *
- * @param outline the delta's {@link RowOutlines outline}. Results, deltas of many mutations and
+ * @param outline the delta's {@link CellHeaders outline}. Results, deltas of many mutations and
  *     files of format version 1 have none
  */
 public record ExternalValue(
@@ -59,7 +59,7 @@ public record ExternalValue(
    * {@code value} is stored at {@code handle}. It is a delta if {@code isRow}, or else a result.
    */
   static Slice encodePointer(BlockHandle handle, Slice value, boolean isRow) {
-    Slice outline = isRow ? RowOutlines.createOutline(value) : null;
+    Slice outline = isRow ? CellHeaders.createOutline(value) : null;
     byte[] outlineBytes = outline == null ? Bytes.EMPTY : outline.toByteArray();
     return Slice.wrap(
         ByteBuffer.allocate(POINTER_BYTES + outlineBytes.length)

@@ -5,10 +5,10 @@ import io.regionstore.storage.WouldBlockException;
 import io.regionstore.storage.cache.BlockLoader;
 import io.regionstore.storage.file.ExternalValue;
 import io.regionstore.storage.row.CellFilter;
+import io.regionstore.storage.row.CellHeaders;
 import io.regionstore.storage.row.CellIndex;
 import io.regionstore.storage.row.DeltaMerger;
 import io.regionstore.storage.row.RetentionVersions;
-import io.regionstore.storage.row.RowOutlines;
 import io.regionstore.storage.row.Slice;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -84,14 +84,14 @@ public final class StoredValues implements ValueSink {
     for (Value value : values) {
       Slice bytes = findResidentBytes(value);
       Slice tagged =
-          bytes == null ? null : RowOutlines.createTaggedOutline(bytes, residentValues.size());
+          bytes == null ? null : CellHeaders.createTaggedOutline(bytes, residentValues.size());
       if (bytes == null || tagged == null) {
         return;
       }
       residentValues.add(bytes);
       merger.addOlderValue(tagged, null);
     }
-    BitSet usedIndexes = RowOutlines.collectSourceIndexes(merge.get());
+    BitSet usedIndexes = CellHeaders.collectSourceIndexes(merge.get());
     for (int index = 0; index < values.size(); index++) {
       if (values.get(index) instanceof External(var pointer) && !usedIndexes.get(index)) {
         Slice outline = residentValues.get(index);

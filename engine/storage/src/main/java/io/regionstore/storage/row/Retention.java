@@ -37,7 +37,7 @@ public record Retention(TableSchema schema, long nowMicros, boolean appliesVersi
    * have relaxed a rule of {@code schema}.
    */
   public static void checkNoPendingRelaxation(TableSchema schema) {
-    if (schema.getPendingDrop().getSuspendsReads()) {
+    if (schema.getPendingSchemaChange().getSuspendsReads()) {
       throw new StoreException(
           ErrorCode.UNAVAILABLE,
           "a retention rule of table '" + schema.getName() + "' is being relaxed");

@@ -1,6 +1,6 @@
 package io.regionstore.monitoring.history;
 
-import io.regionstore.master.ServerActivity;
+import io.regionstore.master.status.ServerActivity;
 import io.regionstore.protocol.ClusterEvent;
 import io.regionstore.protocol.HistoryInterval;
 import java.time.Duration;

@@ -2,7 +2,7 @@ package io.regionstore.monitoring.history;
 
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.master.Master;
-import io.regionstore.master.ServerActivity;
+import io.regionstore.master.status.ServerActivity;
 import io.regionstore.protocol.HistoryInterval;
 import io.regionstore.protocol.HistoryRequest;
 import io.regionstore.protocol.HistoryResponse;

@@ -2,7 +2,7 @@ package io.regionstore.monitoring.history;
 
 import static java.util.Objects.requireNonNull;
 
-import io.regionstore.master.ServerActivity;
+import io.regionstore.master.status.ServerActivity;
 import io.regionstore.protocol.ClusterEvent;
 import io.regionstore.protocol.HistoryInterval;
 import io.regionstore.protocol.HotKey;
@@ -10,9 +10,9 @@ import io.regionstore.protocol.RequestReport;
 import io.regionstore.protocol.RequestTotals;
 import io.regionstore.protocol.SampledKey;
 import io.regionstore.protocol.SlowRequest;
-import io.regionstore.region.HotKeyCounter;
-import io.regionstore.region.KeySample;
-import io.regionstore.region.SlowestRequests;
+import io.regionstore.region.core.HotKeyCounter;
+import io.regionstore.region.core.KeySample;
+import io.regionstore.region.core.SlowestRequests;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.protobuf.ByteString;
-import io.regionstore.master.ServerActivity;
+import io.regionstore.master.status.ServerActivity;
 import io.regionstore.protocol.ClusterEvent;
 import io.regionstore.protocol.HistoryInterval;
 import io.regionstore.protocol.HotKey;

@@ -13,7 +13,7 @@ import io.regionstore.protocol.ClusterEvent;
 import io.regionstore.protocol.HistoryInterval;
 import io.regionstore.protocol.HotKey;
 import io.regionstore.protocol.SlowRequest;
-import io.regionstore.region.HotKeyCounter;
+import io.regionstore.region.core.HotKeyCounter;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.List;

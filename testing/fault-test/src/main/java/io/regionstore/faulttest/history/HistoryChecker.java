@@ -7,7 +7,7 @@ import io.regionstore.faulttest.history.Event.RangeScan;
 import io.regionstore.faulttest.history.Event.RowOperation;
 import io.regionstore.faulttest.history.Event.ScannedRow;
 import io.regionstore.faulttest.history.SplitAnalysis.RangeChange;
-import io.regionstore.master.MasterSettings;
+import io.regionstore.master.term.MasterSettings;
 import io.regionstore.runtime.Settings;
 import java.time.Duration;
 import java.util.ArrayList;

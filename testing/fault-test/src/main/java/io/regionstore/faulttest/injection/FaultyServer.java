@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.CoordinatorSettings;
-import io.regionstore.coordination.DiskHook;
 import io.regionstore.coordination.WallClockService;
+import io.regionstore.coordinator.DiskHook;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.launcher.ProcessHooks;
 import io.regionstore.launcher.Role;

@@ -28,12 +28,12 @@ import java.util.zip.ZipOutputStream;
  * coordination store, {@code disks/SERVER/FILE} for the file servers, and {@code backup/FILE} for
  * backups.
  */
-record ClusterImage(NavigableMap<String, byte[]> contentsByName) {
+public record ClusterImage(NavigableMap<String, byte[]> contentsByName) {
   private static final Pattern RECORD_NAME = Pattern.compile("records/([0-9]+)(/.*)");
   private static final String BACKUP_PREFIX = "backup/";
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-  static ClusterImage capture(SimulatedCluster cluster) throws IOException {
+  public static ClusterImage capture(SimulatedCluster cluster) throws IOException {
     var image = new ClusterImage(new TreeMap<>());
     image.captureRecords(cluster.getSimulation().getCoordination(), "");
     for (Node node : cluster.getNodes(Node.Role.FILE_SERVER)) {
@@ -48,7 +48,7 @@ record ClusterImage(NavigableMap<String, byte[]> contentsByName) {
     return image;
   }
 
-  static ClusterImage read(InputStream input) throws IOException {
+  public static ClusterImage read(InputStream input) throws IOException {
     var image = new ClusterImage(new TreeMap<>());
     try (var archive = new ZipInputStream(input)) {
       for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
@@ -58,7 +58,7 @@ record ClusterImage(NavigableMap<String, byte[]> contentsByName) {
     return image;
   }
 
-  void write(Path path) throws IOException {
+  public void write(Path path) throws IOException {
     try (var archive = new ZipOutputStream(Files.newOutputStream(path))) {
       for (Map.Entry<String, byte[]> entry : contentsByName.entrySet()) {
         archive.putNextEntry(new ZipEntry(entry.getKey()));
@@ -67,7 +67,7 @@ record ClusterImage(NavigableMap<String, byte[]> contentsByName) {
     }
   }
 
-  void addBackups(Path backupDirectory) throws IOException {
+  public void addBackups(Path backupDirectory) throws IOException {
     try (Stream<Path> paths = Files.walk(backupDirectory)) {
       for (Path path : paths.filter(Files::isRegularFile).toList()) {
         contentsByName.put(
@@ -76,7 +76,7 @@ record ClusterImage(NavigableMap<String, byte[]> contentsByName) {
     }
   }
 
-  void extractBackups(Path backupDirectory) throws IOException {
+  public void extractBackups(Path backupDirectory) throws IOException {
     for (Map.Entry<String, byte[]> entry : contentsByName.entrySet()) {
       if (entry.getKey().startsWith(BACKUP_PREFIX)) {
         Path path = backupDirectory.resolve(entry.getKey().substring(BACKUP_PREFIX.length()));
@@ -87,12 +87,12 @@ record ClusterImage(NavigableMap<String, byte[]> contentsByName) {
   }
 
   /** Starts a cluster on this image's records and disks. */
-  SimulatedCluster restore(Simulation simulation, int fileServerCount) throws IOException {
+  public SimulatedCluster restore(Simulation simulation, int fileServerCount) throws IOException {
     return restore(simulation, Map.of(), fileServerCount);
   }
 
-  SimulatedCluster restore(Simulation simulation, Map<String, String> settings, int fileServerCount)
-      throws IOException {
+  public SimulatedCluster restore(
+      Simulation simulation, Map<String, String> settings, int fileServerCount) throws IOException {
     restoreRecords(simulation);
     var cluster = new SimulatedCluster(simulation, settings, fileServerCount);
     for (Node node : cluster.getNodes(Node.Role.FILE_SERVER)) {

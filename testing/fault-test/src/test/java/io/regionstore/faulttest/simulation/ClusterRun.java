@@ -11,7 +11,7 @@ import io.regionstore.faulttest.history.History;
 import io.regionstore.faulttest.history.HistoryChecker;
 import io.regionstore.faulttest.history.Verdict;
 import io.regionstore.faulttest.history.Workload;
-import io.regionstore.region.RegionSettings;
+import io.regionstore.region.core.RegionSettings;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;

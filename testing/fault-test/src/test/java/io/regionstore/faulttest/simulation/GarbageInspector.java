@@ -11,8 +11,8 @@ import io.regionstore.coordination.StoredMessages;
 import io.regionstore.fileservice.FileService.FileSummary;
 import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.log.LogRecord;
-import io.regionstore.master.MetadataRow;
-import io.regionstore.master.RootRecord;
+import io.regionstore.master.store.MetadataRow;
+import io.regionstore.master.store.RootRecord;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.SnapshotSummary;
 import io.regionstore.simulation.SimulatedProcess;
@@ -28,7 +28,7 @@ import java.util.concurrent.CompletableFuture;
  * Compares the file catalog and the logs with the metadata, which it reads for itself. In an idle
  * cluster they must become equal: nothing that is referenced is missing, and nothing else remains.
  */
-final class GarbageInspector {
+public final class GarbageInspector {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(90);
 
@@ -37,7 +37,7 @@ final class GarbageInspector {
   private final RegionStoreClient client;
   private final FileServiceClient fileService;
 
-  GarbageInspector(SimulatedCluster cluster) {
+  public GarbageInspector(SimulatedCluster cluster) {
     this.process = cluster.startClientProcess("inspector");
     this.simulation = cluster.getSimulation();
     this.client = cluster.createClient(process);
@@ -45,7 +45,7 @@ final class GarbageInspector {
   }
 
   /** Waits until no garbage is left and every file has all its replicas. */
-  void awaitGarbageDrained() {
+  public void awaitGarbageDrained() {
     long deadlineNanos = simulation.getNowNanos() + DRAIN_TIMEOUT.toNanos();
     List<String> findings;
     do {

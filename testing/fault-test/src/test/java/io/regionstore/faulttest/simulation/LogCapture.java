@@ -16,7 +16,7 @@ import org.slf4j.helpers.MessageFormatter;
  * Takes the log of a simulation's thread away from the console. A future swallows the exception of
  * a callback, and the product then logs it, so a logged defect fails the run.
  */
-final class LogCapture extends TurboFilter {
+public final class LogCapture extends TurboFilter {
   private static final boolean PRINTS_LOG = Boolean.getBoolean("simulation.log");
   private static final ScopedValue<Simulation> SIMULATION = ScopedValue.newInstance();
 
@@ -28,7 +28,7 @@ final class LogCapture extends TurboFilter {
 
   private LogCapture() {}
 
-  static <T> T callWithCapture(Simulation simulation, Supplier<T> run) {
+  public static <T> T callWithCapture(Simulation simulation, Supplier<T> run) {
     return ScopedValue.where(SIMULATION, simulation).call(run::get);
   }
 

@@ -7,7 +7,7 @@ import io.regionstore.fileservice.disk.ReservingDisk;
 import io.regionstore.fileservice.server.FileServer;
 import io.regionstore.launcher.ClusterBinding;
 import io.regionstore.master.Master;
-import io.regionstore.region.RegionSettings;
+import io.regionstore.region.core.RegionSettings;
 import io.regionstore.regionserver.ShardedRegionServer;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Disk;
@@ -27,8 +27,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** A machine with one server role: its address and disk outlast the processes that run on it. */
-final class Node {
-  enum Role {
+public final class Node {
+  public enum Role {
     FILE_SERVER,
     MASTER,
     REGION_SERVER
@@ -63,37 +63,37 @@ final class Node {
         : disk;
   }
 
-  Role getRole() {
+  public Role getRole() {
     return role;
   }
 
-  String getName() {
+  public String getName() {
     return name;
   }
 
-  Address getAddress() {
+  public Address getAddress() {
     return Simulation.getDefaultAddress(name);
   }
 
-  SimulatedProcess getProcess() {
+  public SimulatedProcess getProcess() {
     return process;
   }
 
-  SimulatedDisk getDisk() {
+  public SimulatedDisk getDisk() {
     return disk;
   }
 
-  SimulatedBootClock getBootClock() {
+  public SimulatedBootClock getBootClock() {
     return bootClock;
   }
 
   /** Changes a setting of this node's later processes. */
-  void overrideSetting(Setting<?> setting, String value) {
+  public void overrideSetting(Setting<?> setting, String value) {
     settings = settings.withValue(setting, value);
   }
 
   /** Starts a new process, unless one is alive. */
-  void start() {
+  public void start() {
     if (process != null && process.isAlive()) {
       return;
     }
@@ -124,7 +124,7 @@ final class Node {
   }
 
   /** Stops the role as SIGTERM does. The process exits when the role has stopped. */
-  void stopGracefully() {
+  public void stopGracefully() {
     SimulatedProcess stoppingProcess = process;
     Service stoppingService = service;
     process
@@ -136,14 +136,14 @@ final class Node {
   }
 
   /** Kills the process, and loses the boot clock and the disk's unsynced writes. */
-  void losePower() {
+  public void losePower() {
     process.kill();
     disk.losePower();
     bootClock = new SimulatedBootClock(simulation);
   }
 
   /** Returns the present value of a gauge without labels, or 0 if the process reports none. */
-  long readGauge(String gaugeName) {
+  public long readGauge(String gaugeName) {
     var values = new HashMap<String, Double>();
     MetricSink sink =
         new MetricSink() {
@@ -170,7 +170,7 @@ final class Node {
     return process.getContext().settings().get(RegionSettings.SHARD_COUNT).orElse(1);
   }
 
-  void setClockOffset(Duration offset) {
+  public void setClockOffset(Duration offset) {
     clockOffset = offset;
     process.setClockOffset(offset);
   }

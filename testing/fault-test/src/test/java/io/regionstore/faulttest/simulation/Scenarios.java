@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** The fault schedules. Each runs on a loaded cluster and returns when its faults may end. */
-final class Scenarios {
+public final class Scenarios {
   private static final Duration RANDOM_FAULT_TIME = Duration.ofSeconds(15);
   private static final Duration FAILPOINT_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration PROVOCATION_INTERVAL = Duration.ofSeconds(4);
@@ -48,12 +48,12 @@ final class Scenarios {
   }
 
   /** How a process becomes unavailable. */
-  enum Outage {
+  public enum Outage {
     KILLED,
     PAUSED,
     ISOLATED;
 
-    void stopNode(Simulation simulation, Node node) {
+    public void stopNode(Simulation simulation, Node node) {
       switch (this) {
         case KILLED -> node.getProcess().kill();
         case PAUSED -> node.getProcess().pause();
@@ -123,7 +123,7 @@ final class Scenarios {
   /**
    * Stops one file server, at a one-way latency of 0.1 ms on the network and 0.2 ms to the
    * coordinators. With slower coordinators, a flush that a range delete or a move waits for can
-   * take 100 ms without any fault. {@link FileServerOutageTest} covers those coordinators.
+   * take 100 ms without any fault. {@code FileServerOutageTest} covers those coordinators.
    */
   void runFileServerFailure(Outage outage) {
     simulation.getNetwork().setLatency(Duration.ofNanos(100_000));

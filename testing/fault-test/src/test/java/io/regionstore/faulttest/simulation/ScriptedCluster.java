@@ -29,24 +29,24 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** A simulated cluster with one table, for tests that script an exact sequence of events. */
-final class ScriptedCluster {
-  static final String TABLE = "table";
-  static final String FAMILY = "f";
+public final class ScriptedCluster {
+  public static final String TABLE = "table";
+  public static final String FAMILY = "f";
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-  final Simulation simulation;
-  final SimulatedCluster cluster;
-  final AsyncAdmin admin;
-  final AsyncTable table;
+  public final Simulation simulation;
+  public final SimulatedCluster cluster;
+  public final AsyncAdmin admin;
+  public final AsyncTable table;
   private int clientCount;
 
   /** Starts a cluster without a balancer, and creates the table. */
-  ScriptedCluster(long seed, TableDefinition definition, Map<String, String> settings) {
+  public ScriptedCluster(long seed, TableDefinition definition, Map<String, String> settings) {
     this(new SimulatedCluster(new Simulation(seed), disableBalancer(settings)));
     await(admin.createTable(definition));
   }
 
-  ScriptedCluster(SimulatedCluster cluster) {
+  public ScriptedCluster(SimulatedCluster cluster) {
     this.cluster = cluster;
     simulation = cluster.getSimulation();
     simulation.runFor(Duration.ofSeconds(3));
@@ -61,28 +61,28 @@ final class ScriptedCluster {
     return overrides;
   }
 
-  static TableDefinition defineTable() {
+  public static TableDefinition defineTable() {
     return TableDefinition.create(TABLE).withFamily(FAMILY);
   }
 
-  RegionStoreClient createClient() {
+  public RegionStoreClient createClient() {
     return cluster.createClient(cluster.startClientProcess("client-" + ++clientCount));
   }
 
-  <T> T await(CompletableFuture<T> future) {
+  public <T> T await(CompletableFuture<T> future) {
     return simulation.await(future, TIMEOUT);
   }
 
-  void put(String key, String value) {
+  public void put(String key, String value) {
     await(table.put(key, FAMILY, "q", value));
   }
 
-  Optional<String> get(String key) {
+  public Optional<String> get(String key) {
     return await(table.get(key)).map(ScriptedCluster::getValue);
   }
 
   /** Returns the values of all cells of a row, newest first. */
-  List<String> readVersions(String key) {
+  public List<String> readVersions(String key) {
     return await(
             table.get(key.getBytes(StandardCharsets.UTF_8), Selection.NEWEST.withAllVersions()))
         .orElseThrow()
@@ -92,31 +92,31 @@ final class ScriptedCluster {
         .toList();
   }
 
-  List<String> scanKeys(Scan scan) {
+  public List<String> scanKeys(Scan scan) {
     return await(table.scanToList(scan)).stream().map(Row::getKeyAsString).toList();
   }
 
-  List<String> scanValues(String tableName) {
+  public List<String> scanValues(String tableName) {
     return await(createClient().getAsyncTable(tableName).scanToList(Scan.ALL)).stream()
         .map(ScriptedCluster::getValue)
         .toList();
   }
 
-  void assertRejected(CompletableFuture<?> call, String expectedMessage) {
+  public void assertRejected(CompletableFuture<?> call, String expectedMessage) {
     assertThat(simulation.awaitFailure(call, TIMEOUT))
         .isInstanceOf(InvalidRequestException.class)
         .hasMessageContaining(expectedMessage);
   }
 
-  void splitAt(String key) {
+  public void splitAt(String key) {
     await(admin.splitRegion(TABLE, key.getBytes(StandardCharsets.UTF_8)));
   }
 
-  long getTableId() {
+  public long getTableId() {
     return getSchema().getTableId();
   }
 
-  TableSchema getSchema() {
+  public TableSchema getSchema() {
     TableRequest request = TableRequest.newBuilder().setTableName(TABLE).build();
     return await(
         cluster
@@ -128,11 +128,11 @@ final class ScriptedCluster {
                 TIMEOUT));
   }
 
-  List<RegionInfo> listRegions() {
+  public List<RegionInfo> listRegions() {
     return await(admin.listRegions(TABLE));
   }
 
-  RegionInfo findRegion(String key) {
+  public RegionInfo findRegion(String key) {
     byte[] keyBytes = key.getBytes(StandardCharsets.UTF_8);
     return listRegions().stream()
         .filter(region -> Arrays.compareUnsigned(region.startKey(), keyBytes) <= 0)
@@ -140,7 +140,7 @@ final class ScriptedCluster {
         .getLast();
   }
 
-  Node findOwner(String key) {
+  public Node findOwner(String key) {
     String name = findRegion(key).serverName();
     return cluster.getNodes().stream()
         .filter(node -> node.getName().equals(name))
@@ -148,23 +148,23 @@ final class ScriptedCluster {
         .orElseThrow();
   }
 
-  Node findOtherServer(Node server) {
+  public Node findOtherServer(Node server) {
     return cluster.getNodes(Node.Role.REGION_SERVER).stream()
         .filter(node -> !node.equals(server))
         .findFirst()
         .orElseThrow();
   }
 
-  void moveRegion(String key, Node target) {
+  public void moveRegion(String key, Node target) {
     await(admin.moveRegion(findRegion(key).id(), target.getName()));
   }
 
-  void partitionNode(Node node, List<Node> peers) {
+  public void partitionNode(Node node, List<Node> peers) {
     peers.forEach(peer -> simulation.getNetwork().partition(node.getAddress(), peer.getAddress()));
   }
 
   /** Kills the server of {@code key}, and starts a new process in its place. */
-  void crashOwner(String key) {
+  public void crashOwner(String key) {
     Node owner = findOwner(key);
     owner.getProcess().kill();
     simulation.runFor(Duration.ofSeconds(2));
@@ -172,7 +172,7 @@ final class ScriptedCluster {
   }
 
   /** Runs {@code action} when {@code node} next reaches {@code failpoint}, and then completes. */
-  CompletableFuture<Void> runAtFailpoint(Node node, Failpoint failpoint, Runnable action) {
+  public CompletableFuture<Void> runAtFailpoint(Node node, Failpoint failpoint, Runnable action) {
     var reached = new CompletableFuture<Void>();
     simulation.setFailpointListener(
         (process, current) -> {
@@ -185,25 +185,25 @@ final class ScriptedCluster {
   }
 
   /** Returns the table through a new client, which has cached the location of {@code key}. */
-  AsyncTable openTableWithLocationOf(String key) {
+  public AsyncTable openTableWithLocationOf(String key) {
     AsyncTable otherTable = createClient().getAsyncTable(TABLE);
     await(otherTable.get(key));
     return otherTable;
   }
 
   /** Calls {@code server} without the client library. */
-  <Q, R> CompletableFuture<R> callServer(Node server, RpcMethod<Q, R> method, Q request) {
+  public <Q, R> CompletableFuture<R> callServer(Node server, RpcMethod<Q, R> method, Q request) {
     return cluster
         .createClientTransport("caller")
         .call(server.getAddress(), method, request, TIMEOUT);
   }
 
   /** Returns a rule that counts the later requests of {@code method}. */
-  NetworkRule countRequests(RpcMethod<?, ?> method) {
+  public NetworkRule countRequests(RpcMethod<?, ?> method) {
     return simulation.getNetwork().delayMessages(NetworkRule.matchRequests(method), Duration.ZERO);
   }
 
-  static String getValue(Row row) {
+  public static String getValue(Row row) {
     return row.getCells().getFirst().getValueAsString();
   }
 }

@@ -9,9 +9,9 @@ import io.regionstore.coordination.StoredMessages;
 import io.regionstore.faulttest.simulation.Node.Role;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.log.LogSettings;
-import io.regionstore.master.MasterSettings;
+import io.regionstore.master.term.MasterSettings;
 import io.regionstore.protocol.MasterRecord;
-import io.regionstore.region.RegionSettings;
+import io.regionstore.region.core.RegionSettings;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.ClusterTransport;
 import io.regionstore.rpc.Transport;
@@ -33,7 +33,7 @@ import java.util.Optional;
  * of servers, the latencies, and sizes so small that a few seconds of load cause many log rolls,
  * flushes, compactions, splits and deletions.
  */
-final class SimulatedCluster {
+public final class SimulatedCluster {
   private final Simulation simulation;
   private final Settings settings;
   private final SimulatedObjectStore objectStore = new SimulatedObjectStore();
@@ -41,11 +41,12 @@ final class SimulatedCluster {
   private Settings currentSettings;
 
   /** Starts all servers, with {@code fixedSettings} in place of the seed's choices. */
-  SimulatedCluster(Simulation simulation, Map<String, String> fixedSettings) {
+  public SimulatedCluster(Simulation simulation, Map<String, String> fixedSettings) {
     this(simulation, fixedSettings, Math.max(3, simulation.getRandom().nextInt(2, 6)));
   }
 
-  SimulatedCluster(Simulation simulation, Map<String, String> fixedSettings, int fileServerCount) {
+  public SimulatedCluster(
+      Simulation simulation, Map<String, String> fixedSettings, int fileServerCount) {
     this.simulation = simulation;
     var values = new HashMap<>(chooseSettings().values());
     values.putAll(fixedSettings);
@@ -69,12 +70,12 @@ final class SimulatedCluster {
     return simulation;
   }
 
-  SimulatedObjectStore getObjectStore() {
+  public SimulatedObjectStore getObjectStore() {
     return objectStore;
   }
 
   /** Changes a live setting in every process. */
-  void changeSetting(Setting<?> setting, String text) {
+  public void changeSetting(Setting<?> setting, String text) {
     currentSettings = currentSettings.withValue(setting, text);
   }
 
@@ -82,23 +83,23 @@ final class SimulatedCluster {
     return settings;
   }
 
-  List<Node> getNodes() {
+  public List<Node> getNodes() {
     return nodes;
   }
 
-  List<Node> getNodes(Role role) {
+  public List<Node> getNodes(Role role) {
     return nodes.stream().filter(node -> node.getRole() == role).toList();
   }
 
   /** Returns the masters and one region server, which are fewer than half of the voting hosts. */
-  List<Node> listClockMinority() {
+  public List<Node> listClockMinority() {
     var minority = new ArrayList<>(getNodes(Role.MASTER));
     minority.add(getNodes(Role.REGION_SERVER).getFirst());
     return minority;
   }
 
   /** Starts a stopped cluster in part, so that its time is unconfirmed until {@link #healAll}. */
-  void startWithoutClockMajority() {
+  public void startWithoutClockMajority() {
     listClockMinority().forEach(Node::start);
     for (Node fileServer : getNodes(Role.FILE_SERVER)) {
       fileServer.start();
@@ -107,7 +108,7 @@ final class SimulatedCluster {
   }
 
   /** Starts or kills region servers, so that {@code serverCount} remain. */
-  void resizeRegionServers(int serverCount) {
+  public void resizeRegionServers(int serverCount) {
     List<Node> servers = getNodes(Role.REGION_SERVER);
     for (Node server : servers.stream().skip(serverCount).toList()) {
       server.getProcess().kill();
@@ -118,17 +119,17 @@ final class SimulatedCluster {
     }
   }
 
-  void addNode(Role role) {
+  public void addNode(Role role) {
     nodes.add(new Node(simulation, role, getNodes(role).size() + 1, settings, objectStore));
     nodes.getLast().start();
   }
 
-  Optional<Node> findNode(String name) {
+  public Optional<Node> findNode(String name) {
     return nodes.stream().filter(node -> node.getName().equals(name)).findAny();
   }
 
   /** Returns the node that has claimed the newest term, or the first master before any has. */
-  Node getActiveMaster() {
+  public Node getActiveMaster() {
     String name =
         simulation
             .getCoordination()
@@ -140,16 +141,16 @@ final class SimulatedCluster {
   }
 
   /** Starts a process with no server role. */
-  SimulatedProcess startClientProcess(String name) {
+  public SimulatedProcess startClientProcess(String name) {
     return simulation.startProcess(name, settings);
   }
 
-  RegionStoreClient createClient(SimulatedProcess process) {
+  public RegionStoreClient createClient(SimulatedProcess process) {
     return connectClient(process.getContext());
   }
 
   /** Starts a client process, and returns its transport, whose calls carry the cluster id. */
-  Transport createClientTransport(String processName) {
+  public Transport createClientTransport(String processName) {
     var transport = new ClusterTransport(startClientProcess(processName).getContext().transport());
     transport.adoptClusterId(
         DeploymentCheck.parseRecord(
@@ -169,7 +170,7 @@ final class SimulatedCluster {
   }
 
   /** Ends every fault. Dead processes restart with the disks that they have. */
-  void healAll() {
+  public void healAll() {
     simulation.getNetwork().healAll();
     simulation.getCoordination().healAll();
     for (Node node : nodes) {
@@ -189,7 +190,7 @@ final class SimulatedCluster {
     return options[simulation.getRandom().nextInt(options.length)];
   }
 
-  <T> T chooseFrom(List<T> options) {
+  public <T> T chooseFrom(List<T> options) {
     return options.get(simulation.getRandom().nextInt(options.size()));
   }
 

@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** One location in an object store, in memory. Its lock is free as soon as another job asks. */
-final class SimulatedObjectStore implements StorageProvider, BackupStorage {
+public final class SimulatedObjectStore implements StorageProvider, BackupStorage {
   private record Content(ByteString bytes, String entityTag) {}
 
   private final NavigableMap<String, Content> contentsByKey = new TreeMap<>();
@@ -33,37 +33,37 @@ final class SimulatedObjectStore implements StorageProvider, BackupStorage {
    * {@code listener} gets "GET KEY", "LIST PREFIX" and "PUT KEY" before, and "COMMITTED KEY" and
    * "DELETED KEY" after.
    */
-  void setRequestListener(Consumer<String> listener) {
+  public void setRequestListener(Consumer<String> listener) {
     requestListener = listener;
   }
 
-  List<String> listKeys(String suffix) {
+  public List<String> listKeys(String suffix) {
     return contentsByKey.keySet().stream().filter(key -> key.endsWith(suffix)).toList();
   }
 
   /** Returns the store files that were opened since the last call. */
-  List<String> drainReadFiles() {
+  public List<String> drainReadFiles() {
     List<String> keys = readKeys.stream().filter(key -> key.endsWith(".store")).toList();
     readKeys.clear();
     return keys;
   }
 
-  int countIncompleteUploads() {
+  public int countIncompleteUploads() {
     return incompleteUploads.size();
   }
 
-  ByteString getBytes(String key) {
+  public ByteString getBytes(String key) {
     return contentsByKey.get(key).bytes;
   }
 
-  StoredObject putObject(String key, ByteString bytes) {
+  public StoredObject putObject(String key, ByteString bytes) {
     String entityTag = Integer.toHexString(FileChunks.computeChecksum(bytes));
     contentsByKey.put(key, new Content(bytes, entityTag));
     return new StoredObject(key, bytes.size(), entityTag);
   }
 
   /** Replaces the content with zeros, and keeps the entity tag. */
-  void corruptSilently(String key) {
+  public void corruptSilently(String key) {
     contentsByKey.compute(
         key,
         (_, content) ->

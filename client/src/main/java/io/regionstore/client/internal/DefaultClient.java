@@ -1,0 +1,151 @@
+package io.regionstore.client.internal;
+
+import io.regionstore.client.Admin;
+import io.regionstore.client.AsyncAdmin;
+import io.regionstore.client.AsyncTable;
+import io.regionstore.client.ClientOptions;
+import io.regionstore.client.GatewayClient;
+import io.regionstore.client.OperatorClient;
+import io.regionstore.client.RowSetReader;
+import io.regionstore.client.Table;
+import io.regionstore.client.WriteSheddingPolicy;
+import io.regionstore.client.internal.core.BlockingCaller;
+import io.regionstore.client.internal.routing.ClientContext;
+import io.regionstore.client.internal.routing.SharedLocationCache;
+import io.regionstore.client.internal.routing.TableRouter;
+import io.regionstore.protocol.ConfigurationRecord;
+import io.regionstore.protocol.NodeHeartbeat;
+import io.regionstore.protocol.NodeMethods;
+import io.regionstore.rpc.CallerIdentity;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.Environment;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Wires the parts of one client together. Thread-safe. */
+public final class DefaultClient implements GatewayClient, OperatorClient {
+  /** A table that has left the cache keeps working for callers that reference it. */
+  public static final int MAX_CACHED_TABLE_COUNT = 10_000;
+
+  /**
+   * Callers share no request, lookup, schema or failure, so none gets the result of another's
+   * rights.
+   */
+  private record TableKey(String name, CallerIdentity identity) {}
+
+  private final ClientContext context;
+  private final BlockingCaller caller;
+  private final DefaultAsyncAdmin admin;
+  private final Runnable runtimeCloser;
+
+  /** Least recently used first. Guarded by itself. */
+  private final Map<TableKey, DefaultAsyncTable> tablesByKey =
+      new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+
+  /** {@code runtimeCloser} stops the event loop after its queued tasks, if the client owns it. */
+  public DefaultClient(
+      Environment environment, Transport transport, ClientOptions options, Runnable runtimeCloser) {
+    this.context = new ClientContext(environment, transport, options);
+    this.caller = new BlockingCaller(context.loop);
+    this.admin = new DefaultAsyncAdmin(context);
+    this.runtimeCloser = runtimeCloser;
+  }
+
+  @Override
+  public Table getTable(String name) {
+    return new Table(getAsyncTable(name), caller);
+  }
+
+  @Override
+  public AsyncTable getAsyncTable(String name) {
+    return getCachedTable(name, CallerIdentity.SELF);
+  }
+
+  private DefaultAsyncTable getCachedTable(String name, CallerIdentity identity) {
+    var key = new TableKey(name, identity);
+    synchronized (tablesByKey) {
+      DefaultAsyncTable table = tablesByKey.get(key);
+      if (table == null) {
+        SharedLocationCache locations =
+            identity.equals(CallerIdentity.SELF)
+                ? new SharedLocationCache()
+                : getCachedTable(name, CallerIdentity.SELF).getSharedLocations();
+        table = new DefaultAsyncTable(new TableRouter(name, identity, context, locations), caller);
+        tablesByKey.put(key, table);
+        if (tablesByKey.size() > MAX_CACHED_TABLE_COUNT) {
+          tablesByKey.remove(tablesByKey.keySet().iterator().next());
+        }
+      }
+      return table;
+    }
+  }
+
+  @Override
+  public Admin getAdmin() {
+    return new Admin(admin, caller);
+  }
+
+  @Override
+  public AsyncAdmin getAsyncAdmin() {
+    return admin;
+  }
+
+  @Override
+  public AsyncTable getDelegatedTable(
+      String name, CallerIdentity identity, WriteSheddingPolicy sheddingPolicy) {
+    return getCachedTable(name, identity).withSheddingPolicy(sheddingPolicy);
+  }
+
+  @Override
+  public AsyncAdmin getDelegatedAdmin(CallerIdentity identity) {
+    return admin.withCaller(identity);
+  }
+
+  @Override
+  public RowSetReader createRowSetReader(AsyncTable table) {
+    return ((DefaultAsyncTable) table).createRowSetReader();
+  }
+
+  @Override
+  public long getPendingBytes() {
+    return context.submissions.getPendingBytes();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> refreshServers() {
+    return context
+        .submit(0, context.directory::fetchClusterInfo)
+        .thenApply(info -> info.getRegionServerAddressesCount() > 0);
+  }
+
+  @Override
+  public List<CompletableFuture<ConfigurationRecord>> sendHeartbeat(NodeHeartbeat heartbeat) {
+    return context.directory.broadcastRequest(NodeMethods.RECORD_NODE_HEARTBEAT, heartbeat);
+  }
+
+  @Override
+  public <Q, R> R readFromAnyServer(RpcMethod<Q, R> method, Q request) {
+    return caller.awaitRead(() -> admin.callAnyServer(method, request, /* isWrite= */ false));
+  }
+
+  @Override
+  public <Q, R> R writeToAnyServer(RpcMethod<Q, R> method, Q request) {
+    return caller.awaitWrite(() -> admin.callAnyServer(method, request, /* isWrite= */ true));
+  }
+
+  @Override
+  public void close() {
+    context.markClosed();
+    if (context.tryExecute(this::abortOperations)) {
+      runtimeCloser.run();
+    }
+  }
+
+  private void abortOperations() {
+    List.copyOf(context.activeRouters).forEach(TableRouter::abortOperations);
+    admin.abortCalls();
+  }
+}

@@ -1,0 +1,5 @@
+/** Argument checks, failures, schemas and packed mutations. */
+@NullMarked
+package io.regionstore.client.internal.core;
+
+import org.jspecify.annotations.NullMarked;

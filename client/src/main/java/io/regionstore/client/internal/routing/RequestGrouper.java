@@ -1,0 +1,111 @@
+package io.regionstore.client.internal.routing;
+
+import io.regionstore.client.internal.core.RetryTiming;
+import io.regionstore.client.internal.core.Schema;
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+
+/**
+ * Collects the operations of one turn of the event loop into bounded requests, per server. Retries
+ * get requests of their own, which a server can hold while their region is opening.
+ */
+public final class RequestGrouper<O extends Operation> {
+  /** Sends one request for {@code operations}, which have about {@code sizeBytes} bytes. */
+  public interface RequestSender<O> {
+    void sendRequest(Schema schema, Address server, List<O> operations, int sizeBytes);
+  }
+
+  /** Keeps one request from occupying a server's event loop for long. One row may exceed it. */
+  public static final int MAX_REQUEST_BYTES = 512 << 10;
+
+  /** Below this size, a request's system calls cost more than its rows. */
+  private static final int SMALL_REQUEST_BYTES = 4 << 10;
+
+  /** A write request expires with its earliest deadline, so only similar timeouts share one. */
+  private record GroupKey(Address server, int timeoutClass) {}
+
+  private final class Group {
+    final Schema schema;
+    final List<O> operations = new ArrayList<>();
+    int sizeBytes;
+
+    Group(Schema schema) {
+      this.schema = schema;
+    }
+  }
+
+  private final EventLoop loop;
+  private final RequestSender<O> sender;
+  private final ToLongFunction<Address> lingerNanosByServer;
+  private final int maxRequestBytes;
+  private final Map<GroupKey, Group> firstAttemptGroups = new LinkedHashMap<>();
+  private final Map<GroupKey, Group> retryGroups = new LinkedHashMap<>();
+
+  public RequestGrouper(EventLoop loop, RequestSender<O> sender) {
+    this(loop, sender, server -> 0);
+  }
+
+  /** A small request first waits for {@code lingerNanosByServer}, and takes further operations. */
+  public RequestGrouper(
+      EventLoop loop, RequestSender<O> sender, ToLongFunction<Address> lingerNanosByServer) {
+    this(loop, sender, lingerNanosByServer, MAX_REQUEST_BYTES);
+  }
+
+  public RequestGrouper(
+      EventLoop loop,
+      RequestSender<O> sender,
+      ToLongFunction<Address> lingerNanosByServer,
+      int maxRequestBytes) {
+    this.maxRequestBytes = maxRequestBytes;
+    this.lingerNanosByServer = lingerNanosByServer;
+    this.loop = loop;
+    this.sender = sender;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  public // Each schema version has one instance.
+  void add(Schema schema, Address server, O operation, int sizeBytes) {
+    Map<GroupKey, Group> openGroups =
+        operation.retryCause == null ? firstAttemptGroups : retryGroups;
+    var key =
+        new GroupKey(
+            server,
+            operation.isWrite()
+                ? RetryTiming.classifyTimeout(operation.deadlineNanos - operation.startNanos)
+                : 0);
+    Group group = openGroups.get(key);
+    if (group == null || group.schema != schema || group.sizeBytes + sizeBytes > maxRequestBytes) {
+      var newGroup = new Group(schema);
+      openGroups.put(key, newGroup);
+      loop.execute(() -> sendOrLinger(openGroups, key, newGroup));
+      group = newGroup;
+    }
+    group.operations.add(operation);
+    group.sizeBytes += sizeBytes;
+  }
+
+  private void sendOrLinger(Map<GroupKey, Group> openGroups, GroupKey key, Group group) {
+    long lingerNanos =
+        group.sizeBytes < SMALL_REQUEST_BYTES ? lingerNanosByServer.applyAsLong(key.server()) : 0;
+    if (lingerNanos > 0) {
+      loop.schedule(Duration.ofNanos(lingerNanos), () -> sendGroup(openGroups, key, group));
+    } else {
+      sendGroup(openGroups, key, group);
+    }
+  }
+
+  private void sendGroup(Map<GroupKey, Group> openGroups, GroupKey key, Group group) {
+    openGroups.remove(key, group);
+    // An operation that has been reported as rejected meanwhile must not be sent.
+    group.operations.removeIf(operation -> operation.isFinished);
+    if (!group.operations.isEmpty()) {
+      sender.sendRequest(group.schema, key.server(), group.operations, group.sizeBytes);
+    }
+  }
+}

@@ -1,0 +1,336 @@
+package io.regionstore.coordinator;
+
+import io.regionstore.coordination.CoordinatorMessages.LogPosition;
+import io.regionstore.coordination.DeploymentCheck;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import javax.security.sasl.SaslException;
+import org.apache.zookeeper.KeeperException.NoNodeException;
+import org.apache.zookeeper.Watcher;
+import org.apache.zookeeper.common.X509Exception;
+import org.apache.zookeeper.data.Stat;
+import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.Follower;
+import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
+import org.apache.zookeeper.server.quorum.LearnerHandler;
+import org.apache.zookeeper.server.quorum.MultipleAddresses;
+import org.apache.zookeeper.server.quorum.QuorumCnxManager;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.Vote;
+import org.apache.zookeeper.server.util.ZxidUtils;
+import org.jspecify.annotations.Nullable;
+
+/** ZooKeeper's member, which accepts only an approved leader, and whose epochs are durable. */
+final class GuardedPeer extends QuorumPeer {
+  private static final long REJECTION_PAUSE_MILLIS = 20;
+
+  private final DurableZooKeeperFiles files;
+  private final Ensemble ensemble;
+  private final IncarnationFence fence;
+  private final VerifiedDatabase database;
+  private final IntPredicate isApprovedLeader;
+  private final IntPredicate isExcluded;
+  private final Object shutdownLock = new Object();
+  private boolean isShutDown;
+  private volatile @Nullable InetSocketAddress quorumListenAddress;
+  private volatile @Nullable InetSocketAddress electionListenAddress;
+
+  /** True from the time in a quorum until the end of the first election after it. */
+  private volatile boolean isFailover;
+
+  /**
+   * ZooKeeper's threads call both predicates with a member index. This member neither leads nor
+   * follows a member with {@code isExcluded}.
+   */
+  GuardedPeer(
+      DurableZooKeeperFiles files,
+      long clusterId,
+      Ensemble ensemble,
+      IncarnationFence fence,
+      IntPredicate isApprovedLeader,
+      IntPredicate isExcluded)
+      throws SaslException {
+    this.files = files;
+    this.ensemble = ensemble;
+    this.fence = fence;
+    this.isApprovedLeader = isApprovedLeader.and(isExcluded.negate());
+    this.isExcluded = isExcluded;
+    database =
+        new VerifiedDatabase(files, clusterId) {
+          @Override
+          public long loadDataBase() throws IOException {
+            long zxid = super.loadDataBase();
+            completeSynchronization(ZxidUtils.getEpochFromZxid(zxid));
+            return zxid;
+          }
+
+          @Override
+          public byte[] getData(String path, Stat stat, Watcher watcher) throws NoNodeException {
+            byte[] storedValue = super.getData(path, stat, watcher);
+            return path.equals(DeploymentCheck.MEMBERS_PATH)
+                ? ensemble.formatMembers().getBytes(StandardCharsets.UTF_8)
+                : storedValue;
+          }
+
+          @Override
+          public boolean truncateLog(long zxid) throws IOException {
+            checkTruncation(getDataTreeLastProcessedZxid());
+            return super.truncateLog(zxid);
+          }
+        };
+    setTxnFactory(files);
+    setZKDatabase(database);
+    fence.installHeaderWriter(this);
+  }
+
+  /** Sets the addresses to bind. The quorum verifier has the advertised ones. */
+  void setListenAddresses(InetSocketAddress quorumAddress, InetSocketAddress electionAddress) {
+    quorumListenAddress = quorumAddress;
+    electionListenAddress = electionAddress;
+  }
+
+  /** A leader binds the result, and sends it to no peer. */
+  @Override
+  public MultipleAddresses getQuorumAddress() {
+    InetSocketAddress address = quorumListenAddress;
+    return address == null ? super.getQuorumAddress() : new MultipleAddresses(address);
+  }
+
+  /** The listener binds the result. Other threads send it to peers, which connect back to it. */
+  @Override
+  public MultipleAddresses getElectionAddress() {
+    InetSocketAddress address = electionListenAddress;
+    return address != null && Thread.currentThread() instanceof QuorumCnxManager.Listener
+        ? new MultipleAddresses(address)
+        : super.getElectionAddress();
+  }
+
+  int getZnodeCount() {
+    return database.getNodeCount();
+  }
+
+  DurableZooKeeperFiles getFiles() {
+    return files;
+  }
+
+  SnapshotAwareTree getTree() {
+    return database.getTree();
+  }
+
+  /** Returns the index of the member that this one votes for, or -1. */
+  int getLeaderIndex() {
+    Vote vote = getCurrentVote();
+    return vote == null ? -1 : ensemble.findMemberIndex(vote.getId());
+  }
+
+  /** Returns the highest epoch that this member has accepted, or -1. */
+  long findAcceptedEpoch() {
+    try {
+      // ZooKeeper would read the epoch of a member without data from the disk, at every call.
+      return database.getDataTreeLastProcessedZxid() < 0 ? -1 : getAcceptedEpoch();
+    } catch (IOException exception) {
+      return -1;
+    }
+  }
+
+  /**
+   * A follower stores its leader's transactions before that leader's epoch. After a crash between
+   * the two, ZooKeeper would reject the data, although it has all that preceded {@code
+   * loggedEpoch}.
+   */
+  private void completeSynchronization(long loggedEpoch) throws IOException {
+    if (loggedEpoch > 0 && getCurrentEpoch() < loggedEpoch && loggedEpoch <= getAcceptedEpoch()) {
+      setCurrentEpoch(loggedEpoch);
+    }
+  }
+
+  /**
+   * A leader truncates a follower that reconnects to its last commit, but still counts the
+   * follower's acknowledgements of later proposals. The follower joins once those are committed.
+   */
+  private void checkTruncation(long lastZxid) throws IOException {
+    if (ZxidUtils.getEpochFromZxid(lastZxid) == getAcceptedEpoch()) {
+      throw new IOException("the leader may still commit zxid=0x%x".formatted(lastZxid));
+    }
+  }
+
+  /** Returns the end of this member's log, or nothing while its data is being loaded. */
+  Optional<LogPosition> findLogPosition() {
+    long zxid = database.getDataTreeLastProcessedZxid();
+    if (!database.isInitialized()) {
+      return Optional.empty();
+    }
+    // A member in a quorum acknowledges a transaction before it applies it.
+    long loggedZxid = getZabState() == ZabState.ELECTION ? zxid : files.getLastAppendedZxid();
+    try {
+      return Optional.of(
+          LogPosition.newBuilder()
+              .setEpoch(getCurrentEpoch())
+              .setZxid(Math.max(zxid, loggedZxid))
+              .build());
+    } catch (IOException exception) {
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * Returns the last transaction that this member has logged or proposed, or nothing unless it is
+   * in a quorum in which it neither leads nor follows an excluded member.
+   */
+  Optional<LogPosition> findProposedPosition() {
+    if (getZabState() != ZabState.BROADCAST || isConnectedToExcludedMember()) {
+      return Optional.empty();
+    }
+    return Optional.ofNullable(getActiveServer())
+        .flatMap(server -> findLogPosition().map(end -> extendPosition(end, server.getZxid())));
+  }
+
+  private boolean isConnectedToExcludedMember() {
+    Leader currentLeader = leader;
+    return isExcludedServer(getCurrentVote().getId())
+        || (currentLeader != null
+            && currentLeader.getLearners().stream()
+                .map(learner -> learner.getLearnerHandlerInfo().get("sid"))
+                .anyMatch(value -> value instanceof Long serverId && isExcludedServer(serverId)));
+  }
+
+  private boolean isExcludedServer(long serverId) {
+    return isExcluded.test(ensemble.findMemberIndex(serverId));
+  }
+
+  /** The zxid with which an epoch begins is in no log, so the epoch alone represents it. */
+  private static LogPosition extendPosition(LogPosition position, long proposedZxid) {
+    long zxid = Math.max(position.getZxid(), proposedZxid);
+    return position.toBuilder().setZxid(ZxidUtils.getCounterFromZxid(zxid) == 0 ? 0 : zxid).build();
+  }
+
+  /** A leader calls {@code getEpochToPropose} for each follower, before it sends it anything. */
+  @Override
+  protected Leader makeLeader(FileTxnSnapLog log) throws IOException, X509Exception {
+    return new Leader(this, new LeaderZooKeeperServer(log, this, database)) {
+      // The handler's thread calls this before its first read, and ends at an exception.
+      @Override
+      public void addLearnerHandler(LearnerHandler handler) {
+        super.addLearnerHandler(handler);
+        try {
+          fence.admitFollower(
+              handler,
+              handler.getSocket(),
+              () -> !handler.synced() || !getLearners().contains(handler));
+        } catch (IOException exception) {
+          throw new UncheckedIOException(exception);
+        }
+      }
+
+      // The digest of a corrupt tree's proposal would make the followers count as diverged.
+      @Override
+      public Proposal propose(Request request) throws XidRolloverException {
+        getTree().verifyDigest();
+        return super.propose(request);
+      }
+
+      @Override
+      public long getEpochToPropose(long serverId, long lastAcceptedEpoch)
+          throws InterruptedException, IOException {
+        int index = ensemble.findMemberIndex(serverId);
+        if (index < 0) {
+          // ZooKeeper would let it follow without a vote, and serve clients.
+          throw new IOException(
+              "serverId=%d is of no address in coordinators=%s"
+                  .formatted(serverId, ensemble.formatMembers()));
+        }
+        if (isExcludedServer(serverId)) {
+          throw new IOException("coordinator " + (index + 1) + " is excluded from the quorum");
+        }
+        return super.getEpochToPropose(serverId, lastAcceptedEpoch);
+      }
+    };
+  }
+
+  /**
+   * Ends the election first, because the rest can block on the disk, and followers keep joining a
+   * member that reports itself as leader. A second caller waits for the first.
+   */
+  @Override
+  public void shutdown() {
+    synchronized (shutdownLock) {
+      if (!isShutDown) {
+        Optional.ofNullable(getElectionAlg()).ifPresent(Election::shutdown);
+        super.shutdown();
+        isShutDown = true;
+      }
+    }
+  }
+
+  /** Every leader and follower calls this before it serves, so none does after a failure. */
+  @Override
+  public void setCurrentEpoch(long epoch) throws IOException {
+    files.writeEpochFile(
+        () -> {
+          new CurrentEpochBound(files.getSnapDir().toPath()).storeBound(epoch);
+          super.setCurrentEpoch(epoch);
+        });
+  }
+
+  @Override
+  public void setAcceptedEpoch(long epoch) throws IOException {
+    files.writeEpochFile(() -> super.setAcceptedEpoch(epoch));
+  }
+
+  @Override
+  public void setZabState(ZabState state) {
+    if (state == ZabState.BROADCAST) {
+      isFailover = true;
+    }
+    super.setZabState(state);
+  }
+
+  @Override
+  protected Election createElectionAlgorithm(int electionType) {
+    Election election = super.createElectionAlgorithm(electionType);
+    VoteQueue.installQueue(election, () -> isFailover);
+    return election;
+  }
+
+  @Override
+  protected Election makeLEStrategy() {
+    Election election = super.makeLEStrategy();
+    return new Election() {
+      @Override
+      public @Nullable Vote lookForLeader() throws InterruptedException {
+        Vote vote = election.lookForLeader();
+        isFailover = false;
+        if (vote != null && !isApprovedLeader.test(ensemble.findMemberIndex(vote.getId()))) {
+          setPeerState(ServerState.LOOKING);
+          Thread.sleep(REJECTION_PAUSE_MILLIS);
+        }
+        return vote;
+      }
+
+      @Override
+      public void shutdown() {
+        election.shutdown();
+      }
+    };
+  }
+
+  /**
+   * Reloads after an interrupted log truncation, which leaves memory ahead of disk
+   * (ZOOKEEPER-5094).
+   */
+  @Override
+  protected synchronized void setFollower(@Nullable Follower newFollower) {
+    fence.removeConnection(this);
+    if (newFollower == null && getSyncMode() == SyncMode.TRUNC) {
+      database.clear();
+    }
+    super.setFollower(newFollower);
+  }
+}

@@ -1,0 +1,214 @@
+package io.regionstore.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.regionstore.coordination.CoordinatorSettings;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.commons.io.file.PathUtils;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZooDefs.OpCode;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.txn.CreateSessionTxn;
+import org.apache.zookeeper.txn.DeleteTxn;
+import org.apache.zookeeper.txn.TxnDigest;
+import org.apache.zookeeper.txn.TxnHeader;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A tree that lacks a record, in memory or on disk, replaces no data that verifies. */
+class DivergedMemberTest extends EnsembleFixture {
+  private static final int DIGEST_VERSION = 2;
+  private static final String DIVERGED_REASON = "differ from the leader's";
+
+  @BeforeEach
+  void formEnsembleWithRecord() {
+    // An election that a busy machine causes would change the leader.
+    ensemble.setSetting(CoordinatorSettings.FAILURE_TIMEOUT, "5s");
+    formEnsemble();
+    createRecord("/record");
+    assertRecovered("/record");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reloadsCorruptTreeFromOwnDisk(boolean isLeader) throws KeeperException {
+    int divergedIndex = (ensemble.findLeader() + (isLeader ? 0 : 1)) % 3;
+
+    ensemble.getTree(divergedIndex).deleteNode("/record", 0);
+
+    assertThat(ensemble.hasRecord(divergedIndex, "/record")).isTrue();
+    assertRecovered("/record");
+  }
+
+  /** No transaction precedes the member's start, so no digest has been compared. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void copiesNoCorruptTreeToEmptyOrLaggingMember(boolean isEmpty)
+      throws IOException, KeeperException {
+    int leaderIndex = ensemble.findLeader();
+    int joiningIndex = (leaderIndex + 2) % 3;
+    stopAndExclude(joiningIndex);
+    exceedProposalCache();
+    if (isEmpty) {
+      ensemble.wipeDisk(joiningIndex);
+    }
+    ensemble.getTree(leaderIndex).deleteNode("/record", 0);
+
+    ensemble.startMembers(joiningIndex);
+    ensemble.waitUntilAllServe();
+    createRecord("/last");
+
+    assertRecovered("/record");
+  }
+
+  @Test
+  void replacesSnapshotThatContradictsLastLogRecord() throws IOException {
+    stopMembersWithEqualData();
+    try (var disk = new StoppedDisk(2)) {
+      disk.saveSnapshotWithoutRecord();
+    }
+
+    ensemble.startMembers(0, 1, 2);
+
+    assertRecovered("/record", 2);
+  }
+
+  @Test
+  void replacesDivergedDiskOnlyWithEmptyDirectory() throws IOException {
+    restartWithDivergedDisks(Set.of(0));
+    createRecord("/later");
+
+    ensemble.waitUntilUnready(0, DIVERGED_REASON);
+    ensemble.stopMembers(1, 2);
+    ensemble.startMembers(1, 2);
+    assertRecordExists("/record");
+    assertThat(ensemble.hasRetiredData(0)).isFalse();
+    ensemble.stopMembers(0);
+    ensemble.wipeDisk(0);
+    ensemble.startMembers(0);
+    assertRecovered("/record");
+  }
+
+  @Test
+  void keepsIntactDataAgainstDivergedMajority() throws IOException {
+    restartWithDivergedDisks(Set.of(1, 2));
+    createRecord("/last");
+    ensemble.waitUntilUnready(0, DIVERGED_REASON);
+    ensemble.stopMembers(0);
+    exceedProposalCache();
+    ensemble.startMembers(0);
+    ensemble.waitUntilUnready(0, DIVERGED_REASON);
+
+    ensemble.stopMembers(1, 2);
+    Files.delete(ensemble.getDirectory(0).resolve("zookeeper/diverged"));
+    declareLost("member-2");
+    ensemble.wipeDisk(1);
+    ensemble.startMembers(1);
+    ensemble.waitUntilAllServe();
+    ensemble.startMembers(2);
+
+    assertRecovered("/record", 2);
+  }
+
+  /** See journal/diverged-coordinator-keeps-its-data.md. */
+  @Test
+  @Tag("expected-failure")
+  void copiesNoDivergedDiskToLaggingMember() throws IOException {
+    stopAndExclude(0);
+    exceedProposalCache();
+    ensemble.stopMembers(2, 1);
+    // With equal logs, member 2 is elected.
+    PathUtils.deleteDirectory(getZooKeeperDirectory(2));
+    PathUtils.copyDirectory(getZooKeeperDirectory(1), getZooKeeperDirectory(2));
+    try (var intactDisk = new StoppedDisk(1);
+        var divergedDisk = new StoppedDisk(2)) {
+      divergedDisk.saveSnapshotWithoutRecord();
+      divergedDisk.logTransaction();
+      intactDisk.logTransaction();
+    }
+
+    ensemble.startMembers(2, 1);
+    ensemble.waitUntilAllServe();
+    ensemble.startMembers(0);
+    createRecord("/last");
+
+    ensemble.waitUntilUnready(1, DIVERGED_REASON);
+    boolean hasRecord = ensemble.hasRecord(0, "/record");
+    assertThatThrownBy(() -> assertThat(hasRecord).isTrue()).isInstanceOf(AssertionError.class);
+  }
+
+  /** A member that lacks more transactions than the leader caches receives a snapshot. */
+  private void exceedProposalCache() {
+    for (int index = 0; index <= ZKDatabase.DEFAULT_COMMIT_LOG_COUNT; index++) {
+      createRecord("/later-" + index);
+    }
+  }
+
+  /** Member 0 has the lowest server id, so it does not win the next election. */
+  private void stopMembersWithEqualData() throws IOException {
+    ensemble.stopMembers(1, 2, 0);
+    for (int index = 1; index < 3; index++) {
+      PathUtils.deleteDirectory(getZooKeeperDirectory(index));
+      PathUtils.copyDirectory(getZooKeeperDirectory(0), getZooKeeperDirectory(index));
+    }
+  }
+
+  /** Every disk verifies, because its last transaction has the digest of its own tree. */
+  private void restartWithDivergedDisks(Set<Integer> divergedIndexes) throws IOException {
+    stopMembersWithEqualData();
+    for (int index = 0; index < 3; index++) {
+      try (var disk = new StoppedDisk(index)) {
+        if (divergedIndexes.contains(index)) {
+          disk.saveSnapshotWithoutRecord();
+        }
+        disk.logTransaction();
+      }
+    }
+    ensemble.startMembers(0, 1, 2);
+  }
+
+  private final class StoppedDisk implements AutoCloseable {
+    private final DataTree tree = new DataTree();
+    private final ConcurrentHashMap<Long, Integer> sessions = new ConcurrentHashMap<>();
+    private final FileTxnSnapLog files;
+    private final long lastZxid;
+
+    StoppedDisk(int index) throws IOException {
+      File directory = ensemble.getDirectory(index).resolve("zookeeper").toFile();
+      files = new FileTxnSnapLog(directory, directory);
+      lastZxid = files.restore(tree, sessions, (_, _, _) -> {});
+    }
+
+    /** The snapshot is at the end of the log and has its own digest, as under release 0.2.0. */
+    void saveSnapshotWithoutRecord() throws IOException {
+      tree.processTxn(new TxnHeader(0, 0, lastZxid, 0, OpCode.delete), new DeleteTxn("/record"));
+      files.save(tree, sessions, /* syncSnap= */ true);
+    }
+
+    void logTransaction() throws IOException {
+      var header = new TxnHeader(1, 0, lastZxid + 1, 0, OpCode.createSession);
+      var request =
+          new Request(
+              1, 0, OpCode.createSession, header, new CreateSessionTxn(10_000), lastZxid + 1);
+      request.setTxnDigest(new TxnDigest(DIGEST_VERSION, tree.getTreeDigest()));
+      files.append(request);
+      files.commit();
+    }
+
+    @Override
+    public void close() throws IOException {
+      files.close();
+    }
+  }
+}

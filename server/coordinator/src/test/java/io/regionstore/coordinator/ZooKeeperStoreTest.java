@@ -1,0 +1,202 @@
+package io.regionstore.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.regionstore.coordination.CoordinationStore;
+import io.regionstore.coordination.CoordinationStore.VersionedRecord;
+import io.regionstore.coordination.CoordinatorSettings;
+import io.regionstore.coordination.SessionProvider;
+import io.regionstore.coordination.ZooKeeperSession;
+import io.regionstore.coordination.ZooKeeperStore;
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ZooKeeperStoreTest {
+  private static final byte[] FIRST_VALUE = {1};
+  private static final byte[] SECOND_VALUE = {2};
+
+  private static TestEnsemble ensemble;
+
+  @BeforeAll
+  static void startEnsemble(@TempDir Path directory) {
+    ensemble = new TestEnsemble(directory, 3);
+    // A slow test machine must not cause an election, which would make a write's outcome unknown.
+    ensemble.setSetting(CoordinatorSettings.FAILURE_TIMEOUT, "20s");
+    ensemble.startMembers(0, 1, 2);
+    ensemble.waitUntilAllServe();
+  }
+
+  @AfterAll
+  static void stopEnsemble() {
+    ensemble.close();
+  }
+
+  @Test
+  void changesARecordOnlyAtItsVersion() {
+    String path = "/versions/parent/record";
+    assertResult(store -> store.read(path), Optional.empty());
+    assertResult(store -> store.compareAndSet(path, 0, SECOND_VALUE), false);
+    assertResult(store -> store.create(path, FIRST_VALUE), true);
+    assertResult(store -> store.create(path, SECOND_VALUE), false);
+    assertResult(store -> store.compareAndSet(path, 1, SECOND_VALUE), false);
+    assertResult(store -> store.compareAndSet(path, 0, SECOND_VALUE), true);
+    assertResult(store -> store.read(path), Optional.of(new VersionedRecord(SECOND_VALUE, 1)));
+    assertResult(store -> store.delete(path, 0), false);
+    assertResult(store -> store.delete(path, 1), true);
+    assertResult(store -> store.delete(path, CoordinationStore.ANY_VERSION), false);
+  }
+
+  @Test
+  void readsRecordsAfterMissingOne() {
+    assertResult(store -> store.create("/batch/first", FIRST_VALUE), true);
+    assertResult(store -> store.create("/batch/second", SECOND_VALUE), true);
+
+    assertResult(
+        store -> store.readAll(List.of("/batch/first", "/batch/missing", "/batch/second")),
+        List.of(
+            Optional.of(new VersionedRecord(FIRST_VALUE, 0)),
+            Optional.empty(),
+            Optional.of(new VersionedRecord(SECOND_VALUE, 0))));
+  }
+
+  @Test
+  void listsChildrenInOrderBeyondOneMebibyte() {
+    List<String> expectedNames =
+        IntStream.range(100, 400).mapToObj(number -> number + "x".repeat(4_000)).toList();
+    assertResult(store -> store.listChildren("/listing"), List.of());
+    ensemble.callUntilDefinite(
+        store ->
+            Futures.awaitAll(
+                expectedNames.reversed().stream()
+                    .map(name -> store.create("/listing/" + name, FIRST_VALUE))
+                    .toList()));
+    assertResult(store -> store.listChildren("/listing"), expectedNames);
+  }
+
+  @Test
+  void explainsInvalidRequests() {
+    byte[] largestValue = new byte[ZooKeeperStore.MAX_RECORD_BYTES - "/large/a".length()];
+    assertResult(store -> store.create("/large/a", largestValue), true);
+    assertInvalid(store -> store.create("/large/ab", largestValue), "has 1000001 bytes");
+    assertInvalid(store -> store.read("relative"), "must start with /");
+    assertInvalid(store -> store.delete("/large", 0), "has children");
+    assertInvalid(store -> store.compareAndSet("/large", -1, FIRST_VALUE), "expectedVersion=-1");
+  }
+
+  @Test
+  void readsEachWriteThroughEveryOtherMember() {
+    List<ZooKeeperStore> readers =
+        ensemble.getAddresses().stream().map(address -> connect(List.of(address))).toList();
+    assertResult(store -> store.create("/counter", FIRST_VALUE), true);
+    for (int version = 0; version < 100; version++) {
+      int expectedVersion = version;
+      List<Optional<VersionedRecord>> records =
+          ensemble.call(
+              store ->
+                  store
+                      .compareAndSet("/counter", expectedVersion, FIRST_VALUE)
+                      .thenCompose(
+                          _ ->
+                              Futures.collectAll(
+                                  readers.stream()
+                                      .map(reader -> reader.read("/counter"))
+                                      .toList())));
+      assertThat(records)
+          .extracting(record -> record.orElseThrow().version())
+          .containsOnly(version + 1);
+    }
+    readers.forEach(ZooKeeperStore::close);
+  }
+
+  @Test
+  void commitsABarrierThroughTheQuorumBeforeEachRead() {
+    long initialZxid = ensemble.getLeaderZxid();
+    for (int round = 0; round < 10; round++) {
+      assertResult(store -> store.read("/absent"), Optional.empty());
+      assertResult(store -> store.listChildren("/absent"), List.of());
+    }
+    await().until(() -> ensemble.getLeaderZxid() >= initialZxid + 20);
+  }
+
+  @Test
+  void leavesAMemberThatAcceptsConnectionsAndNeverResponds() throws IOException {
+    try (var unresponsiveMember = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      var unresponsiveAddress = new Address("127.0.0.1", unresponsiveMember.getLocalPort());
+      // The first member is chosen at random, so one of 20 stores almost surely starts at each.
+      List<ZooKeeperStore> stores =
+          Stream.generate(
+                  () -> connect(List.of(unresponsiveAddress, ensemble.getAddresses().getFirst())))
+              .limit(20)
+              .toList();
+      assertResult(
+          _ ->
+              Futures.collectAll(
+                  stores.stream().map(store -> store.listChildren("/absent")).toList()),
+          Collections.nCopies(stores.size(), List.of()));
+      stores.forEach(ZooKeeperStore::close);
+    }
+  }
+
+  @Test
+  void replacesAStalledSessionWithoutWaitingForItsTimeout() throws IOException {
+    try (var first = new Relay(ensemble.getAddresses().get(0));
+        var second = new Relay(ensemble.getAddresses().get(1))) {
+      var sessions =
+          new SessionProvider(
+              ensemble.getClientEnvironment(),
+              () -> List.of(first.getAddress(), second.getAddress()),
+              /* checkInterval= */ Duration.ofSeconds(2));
+      ZooKeeperSession stalledSession = ensemble.call(_ -> sessions.awaitSession());
+      ensemble.call(_ -> stalledSession.sendBarrier());
+
+      (first.getLastTransferNanos() - second.getLastTransferNanos() > 0 ? first : second)
+          .startPartition();
+
+      assertThatThrownBy(() -> ensemble.call(_ -> stalledSession.sendBarrier()))
+          .hasMessageContaining("another member responds sooner");
+      ensemble.call(
+          _ ->
+              sessions
+                  .awaitSession()
+                  .thenCompose(ZooKeeperSession::sendBarrier)
+                  .thenRun(sessions::close));
+    }
+  }
+
+  private static ZooKeeperStore connect(List<Address> addresses) {
+    return ZooKeeperStore.connect(ensemble.getClientEnvironment(), addresses);
+  }
+
+  private static <T> void assertResult(
+      Function<CoordinationStore, CompletableFuture<T>> operation, T expected) {
+    assertThat(ensemble.call(operation)).usingRecursiveComparison().isEqualTo(expected);
+  }
+
+  private static <T> void assertInvalid(
+      Function<CoordinationStore, CompletableFuture<T>> operation, String expectedText) {
+    assertThatThrownBy(() -> ensemble.call(operation))
+        .hasMessageContaining(expectedText)
+        .extracting(StoreException::getCode)
+        .isEqualTo(ErrorCode.INVALID_ARGUMENT);
+  }
+}

@@ -1,0 +1,5 @@
+/** Backups and restores. */
+@NullMarked
+package io.regionstore.master.backup;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,248 @@
+package io.regionstore.master.clock;
+
+import com.google.protobuf.Empty;
+import io.regionstore.coordination.WallClockReading;
+import io.regionstore.coordination.WallClockService;
+import io.regionstore.fileservice.FileServerSummary;
+import io.regionstore.fileservice.client.FileServiceClient;
+import io.regionstore.master.store.ClockVoter;
+import io.regionstore.master.store.MetadataRows;
+import io.regionstore.master.store.MetadataState;
+import io.regionstore.master.store.MetadataStore;
+import io.regionstore.master.store.ServerRecord;
+import io.regionstore.master.term.MasterTerm;
+import io.regionstore.protocol.HeartbeatResponse;
+import io.regionstore.protocol.NodeIdentity;
+import io.regionstore.protocol.NodeRole;
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable set of processes whose hosts vote on cluster time, and their recent clock readings.
+ *
+ * <p>Every file server, region server and once active master is a voter. It stays one while it is
+ * down, until {@link #removeVoter}: a timeout would turn the remaining minority into a majority. A
+ * host has one vote, because its processes share a clock.
+ */
+public final class ClockVoters {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** Older readings do not count, so that clock errors at different times form no majority. */
+  static final Duration MAX_SAMPLE_AGE = Duration.ofMillis(1500);
+
+  private record Sample(ClockBounds bounds, long sendNanos) {}
+
+  private final MasterTerm term;
+  private final MetadataStore store;
+  private final MetadataState state;
+  private final FileServiceClient fileService;
+  private final BootClocks bootClocks = new BootClocks();
+  private final Map<String, Sample> samplesByName = new HashMap<>();
+  private final Map<String, Long> pollNanosByName = new HashMap<>();
+
+  public ClockVoters(MasterTerm term, MetadataStore store, FileServiceClient fileService) {
+    this.term = term;
+    this.store = store;
+    this.state = store.getState();
+    this.fileService = fileService;
+  }
+
+  /**
+   * Creates the set if the metadata has none, in one commit. It includes the file servers that are
+   * down: the catalog is the only record of hosts whose region servers have been declared dead.
+   */
+  CompletableFuture<Void> initializeVoters() {
+    // A server that is declared dead during the discovery leaves the state.
+    List<ServerRecord> regionServers = List.copyOf(state.getServers());
+    return state.getClockVoters().isEmpty()
+        ? term.retry(fileService::discoverFileServers)
+            .thenRun(() -> addVoters(regionServers, fileService.listFileServers()))
+        : Futures.completedVoid();
+  }
+
+  /** Adds the new processes, and reads the clocks that are due. The future never fails. */
+  CompletableFuture<Void> pollClocks() {
+    addVoters(
+        state.getServers(),
+        fileService.listFileServers().stream()
+            .filter(server -> server.state() != FileServerSummary.State.UNREACHABLE)
+            .toList());
+    return Futures.awaitAll(
+        List.copyOf(state.getClockVoters()).stream()
+            .filter(this::isPollDue)
+            .map(this::pollClock)
+            .toList());
+  }
+
+  /** Records the clock in the response to a heartbeat that was sent at {@code sendNanos}. */
+  public void recordHeartbeat(ServerRecord server, HeartbeatResponse response, long sendNanos) {
+    WallClockReading reading =
+        WallClockReading.newBuilder()
+            .setProcessName(server.getName())
+            .setHostId(response.getHostId())
+            .setWallClockMicros(response.getWallClockMicros())
+            .build();
+    recordReading(server.getAddress(), reading, sendNanos);
+  }
+
+  /** Bounds the median clock of all known hosts, whatever the unresponsive ones would report. */
+  ClockBounds computeMedianBounds() {
+    var clocksByHost = new HashMap<String, List<ClockBounds>>();
+    for (ClockVoter voter : state.getClockVoters()) {
+      List<ClockBounds> clocks =
+          clocksByHost.computeIfAbsent(getHost(voter), _ -> new ArrayList<>());
+      findSample(voter, MAX_SAMPLE_AGE).ifPresent(sample -> clocks.add(sample.bounds()));
+    }
+    return ClockBounds.computeMedian(
+        clocksByHost.values().stream().map(ClockBounds::computeMedian).toList());
+  }
+
+  BootClocks getBootClocks() {
+    return bootClocks;
+  }
+
+  public List<NodeIdentity> listIdentities() {
+    return state.getClockVoters().stream()
+        .map(
+            voter ->
+                NodeIdentity.newBuilder()
+                    .setName(voter.getName())
+                    .setRole(voter.getRole())
+                    .setAddress(voter.getAddress())
+                    .build())
+        .toList();
+  }
+
+  List<String> listUnresponsiveNames() {
+    return state.getClockVoters().stream()
+        .filter(voter -> findSample(voter, MAX_SAMPLE_AGE).isEmpty())
+        .map(ClockVoter::getName)
+        .toList();
+  }
+
+  /**
+   * Durably removes a process that will not return, and returns whether it was a voter. Its host
+   * leaves the vote with its last process. A process that is alive is added again.
+   */
+  public CompletableFuture<Boolean> removeVoter(String processName) {
+    samplesByName.remove(processName);
+    pollNanosByName.remove(processName);
+    return store.transact(
+        edit -> {
+          ClockVoter voter = state.findClockVoter(processName);
+          if (voter != null) {
+            edit.removeRow(MetadataRows.of(voter));
+          }
+          return voter != null;
+        });
+  }
+
+  /** Adds {@code regionServers}, {@code fileServers} and this master. */
+  private void addVoters(
+      Collection<ServerRecord> regionServers, List<FileServerSummary> fileServers) {
+    var newVotersByName = new TreeMap<String, ClockVoter>();
+    Stream.of(
+            fileServers.stream()
+                .map(server -> createVoter(NodeRole.FILE_SERVER, server.name(), server.address())),
+            regionServers.stream()
+                .map(
+                    server ->
+                        createVoter(NodeRole.REGION_SERVER, server.getName(), server.getAddress())),
+            Stream.of(
+                createVoter(
+                    NodeRole.MASTER,
+                    term.getContext().name(),
+                    term.getContext().address().toString())))
+        .flatMap(Function.identity())
+        .forEach(voter -> newVotersByName.put(voter.getName(), voter));
+    newVotersByName
+        .values()
+        .removeIf(
+            voter ->
+                voter.getAddress().isEmpty()
+                    || findVoter(voter.getName(), voter.getAddress()) != null);
+    if (!newVotersByName.isEmpty()) {
+      storeVoters(List.copyOf(newVotersByName.values()));
+    }
+  }
+
+  private @Nullable ClockVoter findVoter(String name, String address) {
+    ClockVoter voter = state.findClockVoter(name);
+    return voter != null && voter.getAddress().equals(address) ? voter : null;
+  }
+
+  private static ClockVoter createVoter(NodeRole role, String name, String address) {
+    return ClockVoter.newBuilder().setRole(role).setName(name).setAddress(address).build();
+  }
+
+  /** Heartbeats read a region server's clock, so it is polled only while they fail. */
+  private boolean isPollDue(ClockVoter voter) {
+    Long pollNanos = pollNanosByName.get(voter.getName());
+    return pollNanos == null
+        || (!isRecent(pollNanos, POLL_INTERVAL) && findSample(voter, POLL_INTERVAL).isEmpty());
+  }
+
+  private CompletableFuture<Void> pollClock(ClockVoter voter) {
+    long sendNanos = term.getNowNanos();
+    pollNanosByName.put(voter.getName(), sendNanos);
+    return term.getContext()
+        .transport()
+        .call(
+            Address.parse(voter.getAddress()),
+            WallClockService.READ_WALL_CLOCK,
+            Empty.getDefaultInstance(),
+            MAX_SAMPLE_AGE)
+        .exceptionally(_ -> WallClockReading.getDefaultInstance())
+        .thenAccept(reading -> recordReading(voter.getAddress(), reading, sendNanos));
+  }
+
+  private void recordReading(String address, WallClockReading reading, long sendNanos) {
+    ClockVoter voter = findVoter(reading.getProcessName(), address);
+    if (voter == null) {
+      return;
+    }
+    var bounds =
+        ClockBounds.fromReading(reading.getWallClockMicros(), sendNanos, term.getNowNanos());
+    samplesByName.put(voter.getName(), new Sample(bounds, sendNanos));
+    // A region server's heartbeats carry no boot clock.
+    if (voter.getRole() != NodeRole.REGION_SERVER) {
+      bootClocks.recordReading(reading, sendNanos, term.getNowNanos());
+    }
+    if (!voter.getHostId().equals(reading.getHostId())) {
+      storeVoters(List.of(voter.toBuilder().setHostId(reading.getHostId()).build()));
+    }
+  }
+
+  private void storeVoters(List<ClockVoter> voters) {
+    term.runInBackground(
+        store.update(edit -> voters.forEach(voter -> edit.putRow(MetadataRows.of(voter)))),
+        "storing the clock voters");
+  }
+
+  private Optional<Sample> findSample(ClockVoter voter, Duration maxAge) {
+    return Optional.ofNullable(samplesByName.get(voter.getName()))
+        .filter(sample -> isRecent(sample.sendNanos(), maxAge));
+  }
+
+  private boolean isRecent(long timeNanos, Duration maxAge) {
+    return term.getNowNanos() - timeNanos < maxAge.toNanos();
+  }
+
+  private static String getHost(ClockVoter voter) {
+    return voter.getHostId().isEmpty()
+        ? Address.parse(voter.getAddress()).host()
+        : voter.getHostId();
+  }
+}

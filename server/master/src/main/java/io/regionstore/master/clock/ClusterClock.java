@@ -1,0 +1,503 @@
+package io.regionstore.master.clock;
+
+import io.regionstore.master.store.ClockState;
+import io.regionstore.master.store.MetadataEdit;
+import io.regionstore.master.store.MetadataRows;
+import io.regionstore.master.store.MetadataState;
+import io.regionstore.master.store.MetadataStore;
+import io.regionstore.master.term.MasterSettings;
+import io.regionstore.master.term.MasterTerm;
+import io.regionstore.protocol.ClockStatus;
+import io.regionstore.protocol.ClusterTimes;
+import io.regionstore.protocol.HeartbeatRequest;
+import io.regionstore.protocol.TableSchema;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Cluster time in one master term: the monotonic clock plus an offset.
+ *
+ * <p>A time that is ahead hides live cells. So the offset starts from the stored time, which can
+ * only be behind, and changes only as far as needed to stay within the bounds on the median clock
+ * of all {@link ClockVoters}. It rises only if a majority of the known hosts is ahead, and falls
+ * only if at least half of them are behind. A majority can be wrong too, so each step is
+ * unconfirmed at first: see {@link PreviousClockOffsets}. A downtime that {@link BootClocks} prove
+ * is no step.
+ *
+ * <p>The <b>uptime</b> dates operation ids. It starts at the first cluster time, and then advances
+ * only with the masters' monotonic clocks and with proved downtimes.
+ */
+public final class ClusterClock {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClusterClock.class);
+
+  /** How long a new term waits for a majority before it serves with a time that may be behind. */
+  private static final Duration MAJORITY_TIMEOUT = Duration.ofSeconds(3);
+
+  private static final Duration WARNING_INTERVAL = Duration.ofSeconds(30);
+  private static final long MAX_SYNCHRONIZED_LAG_MICROS = 1_000_000;
+  private static final long STORE_INTERVAL_MICROS = 5_000_000;
+
+  /** Clocks may drift by 500 parts per million, the limit of NTP, without adding up to a step. */
+  private static final long MIN_ELAPSED_TO_DRIFT_RATIO = 2_000;
+
+  /** The states of a term, which only advance in this order. */
+  private enum State {
+    /** No time is stored, and the hosts have agreed on none. */
+    UNKNOWN,
+    /** The time may be behind, and is not used yet. */
+    AWAITING_MAJORITY,
+    /** The time is used, although it may be behind by the time during which no master ran. */
+    LOWER_BOUND,
+    /** The time has been within {@link #MAX_SYNCHRONIZED_LAG_MICROS} of the median in this term. */
+    SYNCHRONIZED
+  }
+
+  /**
+   * The change of cluster time from the stored time to {@code endMicros}, less the running time.
+   */
+  private record Downtime(long sizeMicros, long endMicros) {}
+
+  private final MasterTerm term;
+  private final MetadataStore store;
+  private final ClockVoters voters;
+  private final BooleanSupplier hasOnlyMetadataReserve;
+  private final CompletableFuture<Void> availability = new CompletableFuture<>();
+  private final ClockState initialState;
+  private final SuspendDetector suspendDetector;
+  private State state = State.UNKNOWN;
+  private PreviousClockOffsets previousOffsets;
+  private long startMonotonicMicros;
+  private long initialOffsetMicros;
+  private long offsetMicros;
+  private long uptimeOffsetMicros;
+  private long provedDowntimeMicros;
+  private long maxLagMicros = Long.MAX_VALUE;
+
+  /** The lowest {@link #maxLagMicros} of this term: how far an earlier term's time can be ahead. */
+  private long uncertaintyMicros = Long.MAX_VALUE;
+
+  /** The offset after the last recorded step. Small changes add up against it. */
+  private long recordedOffsetMicros;
+
+  /** The downtime before this term, while it is the last step and no boot clock has measured it. */
+  private Optional<Downtime> unmeasuredDowntime = Optional.empty();
+
+  private long lastVoteMicros;
+  private long lastSequence;
+  private boolean hasTablesWithoutTime;
+  private boolean hasStoredTime;
+
+  /** Whether the next edit of any component must store the time. */
+  private boolean isStoreDeferred;
+
+  private boolean hasMajorityTimedOut;
+
+  public ClusterClock(
+      MasterTerm term,
+      MetadataStore store,
+      ClockVoters voters,
+      BooleanSupplier hasOnlyMetadataReserve) {
+    this.term = term;
+    this.store = store;
+    this.voters = voters;
+    this.hasOnlyMetadataReserve = hasOnlyMetadataReserve;
+    MetadataState metadata = store.getState();
+    initialState =
+        metadata.getClockState().hasOffsets()
+            ? metadata.getClockState()
+            : ClockMigration.convertSteps(
+                metadata.getClockSteps(), metadata.getClusterTimeMicros());
+    previousOffsets = new PreviousClockOffsets(initialState.getOffsets(), getStepDelayMicros());
+    suspendDetector = new SuspendDetector(term);
+  }
+
+  public void start() {
+    store.setEditExtender(
+        edit -> {
+          if (isStoreDeferred) {
+            putTimeRows(edit);
+          }
+        });
+    long storedTimeMicros = store.getState().getClusterTimeMicros();
+    hasTablesWithoutTime = storedTimeMicros == 0 && !store.getState().getTables().isEmpty();
+    if (storedTimeMicros != 0) {
+      initializeOffset(storedTimeMicros - getMonotonicMicros());
+    }
+    term.runInBackground(
+        term.require(voters.initializeVoters().thenRun(this::startVoting), "listing the hosts"),
+        "starting the cluster clock");
+  }
+
+  public boolean isAvailable() {
+    return availability.isDone();
+  }
+
+  public CompletableFuture<Void> awaitAvailable() {
+    return term.bind(availability);
+  }
+
+  public boolean isSynchronized() {
+    return state == State.SYNCHRONIZED;
+  }
+
+  /** Returns whether the time is confirmed, and a majority of the known hosts still responds. */
+  public boolean hasMajority() {
+    return isSynchronized() && voters.computeMedianBounds().hasMinimum();
+  }
+
+  /** Returns the processes for whose clocks all tables wait. */
+  public List<String> listAwaitedProcessNames() {
+    return isBlockingTables() ? voters.listUnresponsiveNames() : List.of();
+  }
+
+  /** Returns the violations that {@code check} reports. */
+  public List<String> listViolations() {
+    return isBlockingTables()
+        ? List.of("AVAILABLE: no table is served, because " + describeMissingMajority())
+        : List.of();
+  }
+
+  /** Returns how far the median clock can be ahead, or 0 if {@link #isSynchronized}. */
+  public long getMaxLagMicros() {
+    return isSynchronized() ? 0 : maxLagMicros;
+  }
+
+  /** Returns the cluster time, or throws {@code UNAVAILABLE} unless {@link #isAvailable}. */
+  long getTimeMicros() {
+    checkMajority(isAvailable());
+    return getMonotonicMicros() + offsetMicros;
+  }
+
+  /** Returns the uptime, or throws {@code UNAVAILABLE} unless {@link #isAvailable}. */
+  public long getUptimeMicros() {
+    checkMajority(isAvailable());
+    return getMonotonicMicros() + uptimeOffsetMicros + provedDowntimeMicros;
+  }
+
+  /** Returns the times, or throws {@code UNAVAILABLE} unless {@link #isSynchronized}. */
+  public ClusterTimes getSynchronizedTimes() {
+    checkMajority(isSynchronized());
+    return computeTimes();
+  }
+
+  /** Returns the cluster time, or the stored one unless {@link #isAvailable}. It may be behind. */
+  public long estimateTimeMicros() {
+    return isAvailable() ? getTimeMicros() : store.getState().getClusterTimeMicros();
+  }
+
+  /** Returns the schema of a backup with final times. See {@link ClockMigration}. */
+  public TableSchema importSchema(TableSchema schema) {
+    return ClockMigration.finalizeBackupSchema(
+        schema,
+        ClockMigration.hasProvisionalTime(schema)
+            ? getSynchronizedTimes()
+            : ClusterTimes.createWithoutSteps(Long.MAX_VALUE));
+  }
+
+  /** Throws {@code UNAVAILABLE} unless {@link #isAvailable}. */
+  public ClockStatus getStatus() {
+    ClusterTimes times = computeTimes();
+    return ClockStatus.newBuilder()
+        .setIsConfirmed(isSynchronized() && times.isConfirmed())
+        .setClusterTimeMicros(times.nowMicros())
+        .setErasureTimeMicros(times.erasureMicros())
+        .setLatestTimeMicros(times.latestMicros())
+        .setRemainingDelayMicros(
+            times.isConfirmed() ? 0 : previousOffsets.computeRemainingDelayMicros())
+        .setHasMajority(hasMajority())
+        .addAllUnresponsiveProcessNames(voters.listUnresponsiveNames())
+        .build();
+  }
+
+  /** Returns what {@code check} and the console report about unconfirmed steps. */
+  public List<String> listWarnings() {
+    return isAvailable() && !computeTimes().isConfirmed()
+        ? List.of(
+            "a downtime or step of cluster time is unconfirmed: "
+                + ClusterTimes.CONFIRMATION_ADVICE)
+        : List.of();
+  }
+
+  /**
+   * Confirms every step. It first lets the readings from before the call expire, because the caller
+   * may just have corrected the clocks.
+   */
+  public CompletableFuture<ClockStatus> confirmTime() {
+    return term.bind(Futures.sleep(term.getLoop(), ClockVoters.MAX_SAMPLE_AGE))
+        .thenCompose(
+            _ -> {
+              updateOffset();
+              checkMajority(
+                  hasMajority()
+                      && maxLagMicros <= MAX_SYNCHRONIZED_LAG_MICROS
+                      && isKeptByMajority(voters.computeMedianBounds()));
+              previousOffsets.confirmSteps();
+              return store.update(this::putTimeRows);
+            })
+        .thenApply(_ -> getStatus());
+  }
+
+  /**
+   * Adds the times to {@code heartbeat}. It requires {@link #isAvailable}.
+   *
+   * @param maxMonotonicLeadMicros bounds this process's monotonic clock minus the receiver's
+   */
+  public void attachTimes(HeartbeatRequest.Builder heartbeat, long maxMonotonicLeadMicros) {
+    ClusterTimes times = computeTimes();
+    heartbeat
+        .setClockSequence(++lastSequence)
+        .setClusterTimeMicros(times.nowMicros())
+        .setUptimeMicros(getUptimeMicros())
+        .setErasureTimeMicros(times.erasureMicros())
+        .setTrustedTimeMicros(times.trustedMicros())
+        .setLatestTimeMicros(times.latestMicros())
+        .setMaxLatestTimeLagMicros(previousOffsets.computeMaxLatestLagMicros(times.nowMicros()))
+        .setMaxProtectedTimestampMicros(times.maxProtectedTimestampMicros());
+    if (isSynchronized()) {
+      heartbeat.setMaxClockOffsetMicros(offsetMicros + uncertaintyMicros + maxMonotonicLeadMicros);
+    }
+  }
+
+  private ClusterTimes computeTimes() {
+    return previousOffsets.computeTimes(getTimeMicros());
+  }
+
+  private void checkMajority(boolean hasMajority) {
+    if (!hasMajority) {
+      throw new StoreException(ErrorCode.UNAVAILABLE, describeMissingMajority());
+    }
+  }
+
+  private boolean isBlockingTables() {
+    return state == State.UNKNOWN && hasMajorityTimedOut;
+  }
+
+  private void startVoting() {
+    term.runPeriodically(term.getSetting(MasterSettings.HEARTBEAT_INTERVAL), this::runVote);
+    term.schedule(
+        MAJORITY_TIMEOUT,
+        () -> {
+          hasMajorityTimedOut = true;
+          term.runPeriodically(WARNING_INTERVAL, this::logMissingMajority);
+        });
+  }
+
+  private void runVote() {
+    term.runInBackground(
+        term.bind(voters.pollClocks()).thenRun(this::updateOffset), "the clock vote");
+  }
+
+  private void initializeOffset(long minOffsetMicros) {
+    offsetMicros = minOffsetMicros;
+    initialOffsetMicros = minOffsetMicros;
+    recordedOffsetMicros = minOffsetMicros;
+    startMonotonicMicros = getMonotonicMicros();
+    uptimeOffsetMicros =
+        initialState.getUptimeMicros() == 0
+            ? minOffsetMicros
+            : initialState.getUptimeMicros() - startMonotonicMicros;
+    state = State.AWAITING_MAJORITY;
+    term.schedule(
+        MAJORITY_TIMEOUT,
+        () -> {
+          if (state == State.AWAITING_MAJORITY) {
+            state = State.LOWER_BOUND;
+            storeTimeIfDue(/* hasChanged= */ false);
+            availability.complete(null);
+          }
+        });
+  }
+
+  private void updateOffset() {
+    ClockBounds median = voters.computeMedianBounds();
+    if (state == State.UNKNOWN) {
+      // The minimum of wide bounds can be the clock of one wrong host.
+      if (!median.hasMinimum()
+          || median.computeMaxLagMicros(median.minOffsetMicros()) > MAX_SYNCHRONIZED_LAG_MICROS) {
+        return;
+      }
+      initializeOffset(median.minOffsetMicros());
+    }
+    offsetMicros = median.clampOffset(offsetMicros);
+    boolean hasStepped = ClusterTimes.isStep(offsetMicros - recordedOffsetMicros);
+    maxLagMicros = median.computeMaxLagMicros(offsetMicros);
+    uncertaintyMicros = Math.min(uncertaintyMicros, maxLagMicros);
+    long elapsedMicros = getMonotonicMicros() - lastVoteMicros;
+    lastVoteMicros += elapsedMicros;
+    boolean wasSynchronized = isSynchronized();
+    if (maxLagMicros <= MAX_SYNCHRONIZED_LAG_MICROS) {
+      state = State.SYNCHRONIZED;
+    }
+    if (!wasSynchronized) {
+      recordDowntime();
+    } else if (hasStepped) {
+      recordStep();
+    } else if (isKeptByMajority(median)) {
+      previousOffsets.advanceAges(elapsedMicros);
+      long maxDriftMicros = elapsedMicros / MIN_ELAPSED_TO_DRIFT_RATIO;
+      recordedOffsetMicros +=
+          Math.clamp(offsetMicros - recordedOffsetMicros, -maxDriftMicros, maxDriftMicros);
+    }
+    boolean hasChanged = applyLateProof() || hasStepped || isSynchronized() != wasSynchronized;
+    storeTimeIfDue(hasChanged);
+    if (isSynchronized()) {
+      availability.complete(null);
+    }
+    if (hasChanged) {
+      listWarnings()
+          .forEach(warning -> LOGGER.warn("Some writes may be refused, because {}", warning));
+    }
+  }
+
+  /** Without a majority at this time, the clocks may already have been corrected. */
+  private boolean isKeptByMajority(ClockBounds median) {
+    return median.minOffsetMicros() >= offsetMicros - MAX_SYNCHRONIZED_LAG_MICROS;
+  }
+
+  /** Evaluates the whole change since the stored time again, until the term is synchronized. */
+  private void recordDowntime() {
+    long changeMicros = offsetMicros - initialOffsetMicros;
+    Optional<ClockBounds> proof = measureDowntime();
+    provedDowntimeMicros = proof.map(bounds -> bounds.clampOffset(changeMicros)).orElse(0L);
+    if (!isSynchronized()) {
+      // A lower bound that lacks part of the downtime is no step back.
+      provedDowntimeMicros = Math.clamp(changeMicros, 0, provedDowntimeMicros);
+    }
+    recordedOffsetMicros = offsetMicros;
+    var downtime = new Downtime(changeMicros, getMonotonicMicros() + offsetMicros);
+    unmeasuredDowntime = proof.isPresent() ? Optional.empty() : Optional.of(downtime);
+    recordUnprovedPart(downtime, provedDowntimeMicros);
+  }
+
+  /**
+   * Returns true if a host that started after the majority has now measured the downtime. The
+   * uptime does not advance, because that would expire the ids of running operations.
+   */
+  private boolean applyLateProof() {
+    if (unmeasuredDowntime.isEmpty() || !isAvailable() || computeTimes().isConfirmed()) {
+      return false;
+    }
+    Downtime downtime = unmeasuredDowntime.get();
+    Optional<ClockBounds> proof = measureDowntime();
+    if (proof.isPresent()) {
+      unmeasuredDowntime = Optional.empty();
+      recordUnprovedPart(downtime, proof.get().clampOffset(downtime.sizeMicros()));
+    }
+    return proof.isPresent();
+  }
+
+  private Optional<ClockBounds> measureDowntime() {
+    return voters
+        .getBootClocks()
+        .measureDowntime(initialState.getBootClocksList(), startMonotonicMicros);
+  }
+
+  /** Replaces the steps of this term by {@code downtime} without {@code provedMicros}. */
+  private void recordUnprovedPart(Downtime downtime, long provedMicros) {
+    long nowMicros = downtime.endMicros();
+    previousOffsets = new PreviousClockOffsets(initialState.getOffsets(), getStepDelayMicros());
+    // 0.1.0 stored no time, so any earlier time may be the correct one.
+    long stepMicros = hasTablesWithoutTime ? nowMicros : downtime.sizeMicros() - provedMicros;
+    if (!ClusterTimes.isStep(stepMicros)) {
+      return;
+    }
+    if (stepMicros < 0 && unmeasuredDowntime.isEmpty() && isSynchronized()) {
+      previousOffsets.recordJump(stepMicros, nowMicros);
+    } else {
+      previousOffsets.recordDowntime(stepMicros, nowMicros);
+    }
+  }
+
+  private void recordStep() {
+    long nowMicros = getMonotonicMicros() + offsetMicros;
+    long stepMicros = offsetMicros - recordedOffsetMicros;
+    recordedOffsetMicros = offsetMicros;
+    unmeasuredDowntime = Optional.empty();
+    LOGGER.warn("Cluster time has stepped by {} ms", stepMicros / 1_000);
+    // One hardware clock sets both clocks after a suspend, so their agreement proves nothing.
+    long suspendMicros = suspendDetector.consumeSuspendMicros(stepMicros);
+    if (suspendMicros != 0) {
+      previousOffsets.recordSuspend(suspendMicros, nowMicros);
+    }
+    if (stepMicros != suspendMicros) {
+      previousOffsets.recordJump(stepMicros - suspendMicros, nowMicros);
+    }
+  }
+
+  private void storeTimeIfDue(boolean hasChanged) {
+    long timeMicros = getMonotonicMicros() + offsetMicros;
+    MetadataState metadata = store.getState();
+    if (!hasChanged && hasStoredTime) {
+      if (Math.abs(timeMicros - metadata.getClusterTimeMicros()) < STORE_INTERVAL_MICROS) {
+        return;
+      }
+      // Periodic commits would exhaust the disk space that a purge needs.
+      if (hasOnlyMetadataReserve.getAsBoolean()) {
+        isStoreDeferred = true;
+        return;
+      }
+    }
+    hasStoredTime = true;
+    term.runInBackground(
+        store.update(
+            edit -> {
+              if (!metadata.getClockState().hasOffsets()) {
+                long maxTimeMicros = isSynchronized() ? timeMicros : Long.MAX_VALUE;
+                ClockMigration.finalizeSchemas(metadata, maxTimeMicros, edit);
+              }
+              putTimeRows(edit);
+            }),
+        "storing the cluster time");
+  }
+
+  private void putTimeRows(MetadataEdit edit) {
+    isStoreDeferred = false;
+    long nowNanos = term.getNowNanos();
+    long uptimeMicros = nowNanos / 1_000 + uptimeOffsetMicros + provedDowntimeMicros;
+    edit.putRow(MetadataRows.ofClusterTime(nowNanos / 1_000 + offsetMicros));
+    edit.putRow(
+        MetadataRows.of(
+            ClockState.newBuilder()
+                .setUptimeMicros(uptimeMicros)
+                .setOffsets(previousOffsets.toMessage())
+                .addAllBootClocks(
+                    isSynchronized()
+                        ? voters.getBootClocks().sampleClocks(nowNanos)
+                        // The next term can then prove the downtime that this one has not counted.
+                        : BootClocks.advanceSamples(
+                            initialState.getBootClocksList(),
+                            uptimeMicros - initialState.getUptimeMicros()))
+                .build()));
+  }
+
+  private long getStepDelayMicros() {
+    return TimeUnit.MICROSECONDS.convert(term.getSetting(MasterSettings.CLOCK_STEP_DELAY));
+  }
+
+  private void logMissingMajority() {
+    if (!hasMajority()) {
+      LOGGER.warn(
+          "Cluster time {}: {}",
+          isAvailable() ? "advances by the monotonic clock" : "is unknown",
+          describeMissingMajority());
+    }
+  }
+
+  private String describeMissingMajority() {
+    return "no majority of the known hosts confirms the time; correct the clocks, and start the unresponsive processes %s or declare them lost"
+        .formatted(voters.listUnresponsiveNames());
+  }
+
+  private long getMonotonicMicros() {
+    return term.getNowNanos() / 1_000;
+  }
+}

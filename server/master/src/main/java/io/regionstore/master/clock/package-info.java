@@ -1,0 +1,5 @@
+/** The cluster's times. */
+@NullMarked
+package io.regionstore.master.clock;
+
+import org.jspecify.annotations.NullMarked;

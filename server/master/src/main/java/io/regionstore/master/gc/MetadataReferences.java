@@ -1,0 +1,143 @@
+package io.regionstore.master.gc;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.regionstore.fileservice.FileService;
+import io.regionstore.fileservice.FileService.FileSummary;
+import io.regionstore.fileservice.repair.ReferenceSource;
+import io.regionstore.log.LogService;
+import io.regionstore.master.store.MetadataStore;
+import io.regionstore.master.store.ReferenceCounts;
+import io.regionstore.master.term.MasterTerm;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Compares the metadata, which is stored on the file servers, with the coordination store. A
+ * deletion that follows from an absent entry in one of them needs the agreement of the other.
+ */
+public final class MetadataReferences implements ReferenceSource {
+  /** A new file has no reference until its writer has committed it. */
+  private static final Duration COMMIT_GRACE_PERIOD = Duration.ofMinutes(2);
+
+  private final MasterTerm term;
+  private final List<MetadataStore> stores;
+  private final FileService fileService;
+  private final LogService logService;
+
+  /** When each file of the last query was first queried. */
+  private final Map<Long, Long> firstQueryNanosByFileId = new HashMap<>();
+
+  /** The first of {@code stores} is the metadata table, and the second is the root record. */
+  public MetadataReferences(
+      MasterTerm term, List<MetadataStore> stores, FileService fileService, LogService logService) {
+    this.term = term;
+    this.stores = stores;
+    this.fileService = fileService;
+    this.logService = logService;
+  }
+
+  @Override
+  public CompletableFuture<Set<Long>> selectUnreferenced(Set<Long> fileIds) {
+    Set<Long> overdueIds = selectPastGracePeriod(fileIds);
+    if (overdueIds.isEmpty()) {
+      return completedFuture(overdueIds);
+    }
+    long[] logIds = copyIds(ReferenceCounts::getLogIds);
+    return logService
+        .listSegmentIds()
+        .thenCompose(
+            segmentIdsByLogId ->
+                stores
+                    .getFirst()
+                    .read(
+                        () -> {
+                          // Any of fileIds may be a segment of a log whose record is lost.
+                          checkNoneIsReferenced(
+                              "logId",
+                              selectAbsent(logIds, segmentIdsByLogId.keySet()),
+                              ReferenceCounts::getLogIds);
+                          var unreferencedIds = new HashSet<>(overdueIds);
+                          segmentIdsByLogId
+                              .values()
+                              .forEach(ids -> ids.forEach(unreferencedIds::remove));
+                          unreferencedIds.removeIf(
+                              fileId -> isReferenced(fileId, ReferenceCounts::getFileIds));
+                          return unreferencedIds;
+                        }));
+  }
+
+  /**
+   * Fails with {@code CORRUPTED} if the metadata references a file that the catalog lacks. Metadata
+   * that has lost commits references the files which those commits replaced.
+   */
+  CompletableFuture<Void> verifyReferencedFilesExist() {
+    long[] fileIds = copyIds(ReferenceCounts::getFileIds);
+    return fileService
+        .listFiles()
+        .thenCompose(
+            files ->
+                term.computeInBackground(
+                    () ->
+                        selectAbsent(
+                            fileIds,
+                            files.stream().map(FileSummary::fileId).collect(Collectors.toSet()))))
+        .thenAccept(
+            absentIds -> checkNoneIsReferenced("fileId", absentIds, ReferenceCounts::getFileIds));
+  }
+
+  boolean isLogReferenced(long logId) {
+    return isReferenced(logId, ReferenceCounts::getLogIds);
+  }
+
+  private Set<Long> selectPastGracePeriod(Set<Long> fileIds) {
+    long nowNanos = term.getNowNanos();
+    firstQueryNanosByFileId.keySet().retainAll(fileIds);
+    return fileIds.stream()
+        .filter(
+            id ->
+                nowNanos - firstQueryNanosByFileId.computeIfAbsent(id, _ -> nowNanos)
+                    >= COMMIT_GRACE_PERIOD.toNanos())
+        .collect(Collectors.toSet());
+  }
+
+  /** An id that is referenced before and after a listing must be in that listing. */
+  private void checkNoneIsReferenced(
+      String idName, long[] absentIds, Function<ReferenceCounts, Set<Long>> getIds) {
+    for (long id : absentIds) {
+      if (isReferenced(id, getIds)) {
+        throw new StoreException(
+            ErrorCode.CORRUPTED,
+            "the metadata references %s=%d, which has no record in the coordination store"
+                .formatted(idName, id));
+      }
+    }
+  }
+
+  private boolean isReferenced(long id, Function<ReferenceCounts, Set<Long>> getIds) {
+    return streamCounts().map(getIds).anyMatch(ids -> ids.contains(id));
+  }
+
+  private long[] copyIds(Function<ReferenceCounts, Set<Long>> getIds) {
+    return streamCounts().map(getIds).flatMap(Set::stream).mapToLong(Long::longValue).toArray();
+  }
+
+  private Stream<ReferenceCounts> streamCounts() {
+    return stores.stream().map(store -> store.getState().getReferenceCounts());
+  }
+
+  private static long[] selectAbsent(long[] ids, Set<Long> existingIds) {
+    return Arrays.stream(ids).filter(id -> !existingIds.contains(id)).toArray();
+  }
+}

@@ -1,0 +1,302 @@
+package io.regionstore.master.recovery;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.regionstore.log.LogService;
+import io.regionstore.master.membership.ServerMonitor;
+import io.regionstore.master.membership.ServerSession;
+import io.regionstore.master.store.MetadataRows;
+import io.regionstore.master.store.MetadataState;
+import io.regionstore.master.store.MetadataStore;
+import io.regionstore.master.store.ServerRecord;
+import io.regionstore.master.term.MasterSettings;
+import io.regionstore.master.term.MasterTerm;
+import io.regionstore.metadata.RecordTransitions;
+import io.regionstore.protocol.RegionRecord;
+import io.regionstore.runtime.Failpoint;
+import io.regionstore.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The recovery of a dead server. {@link #recoverServer} and {@link #reassignRegions} give the order
+ * of its five steps, and one method per step follows them.
+ *
+ * <p>Only the metadata records its progress, and every step can be repeated. A new master starts
+ * again for each owner of a region that has no server row, and for each garbage log. {@link
+ * Reconciler} repeats step 5.
+ */
+public final class ServerRecovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ServerRecovery.class);
+  private static final Duration FENCE_WARNING_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration FENCE_RETRY_DELAY = Duration.ofMillis(500);
+
+  /** How long the opening of priority regions may delay the takeover of the others. */
+  private static final Duration PRIORITY_OPEN_TIMEOUT = Duration.ofSeconds(3);
+
+  /** How long the opening of one batch may delay the next takeover from the same server. */
+  private static final Duration BATCH_OPEN_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final Duration MIN_FENCE_TIMEOUT = Duration.ofSeconds(10);
+
+  /** A process probes five file servers a second, so its count of live ones lags by this each. */
+  private static final Duration FENCE_TIMEOUT_PER_FILE_SERVER = Duration.ofMillis(200);
+
+  private final MasterTerm term;
+  private final MetadataStore store;
+  private final MetadataState state;
+  private final ServerMonitor monitor;
+  private final LogService logService;
+  private final Reconciler reconciler;
+  private final TakeoverScheduler scheduler;
+  private final TakeoverPriorities priorities;
+  private final Map<Long, Long> startNanosByServerId = new HashMap<>();
+  private final Map<Long, Long> fenceStartNanosByLogId = new HashMap<>();
+  private final Map<Long, String> fenceFailuresByLogId = new HashMap<>();
+
+  /** Completes when the priority regions of every dead server so far serve, or have timed out. */
+  private CompletableFuture<Void> priorityOpenings = Futures.completedVoid();
+
+  public ServerRecovery(
+      MasterTerm term,
+      MetadataStore store,
+      ServerMonitor monitor,
+      LogService logService,
+      Reconciler reconciler,
+      TakeoverPriorities priorities) {
+    this.term = term;
+    this.store = store;
+    this.state = store.getState();
+    this.monitor = monitor;
+    this.logService = logService;
+    this.reconciler = reconciler;
+    this.priorities = priorities;
+    scheduler = new TakeoverScheduler(term, state, monitor);
+  }
+
+  public void start() {
+    monitor.setDeathListener(this::recoverServer);
+    scheduler.start();
+    // An earlier term may have revoked these servers, and ended before it fenced them.
+    var revokedIds = new TreeSet<>(state.listDeadOwnerIds());
+    revokedIds.addAll(state.getGarbageLogIds());
+    revokedIds.forEach(monitor::recordUnfencedServer);
+    revokedIds.forEach(this::recoverServer);
+    // The creation of a large table can also give regions to a server that has died meanwhile.
+    term.runPeriodically(
+        term.getSetting(MasterSettings.HEARTBEAT_INTERVAL),
+        () -> state.listDeadOwnerIds().forEach(this::recoverServer));
+  }
+
+  /**
+   * Returns the regions, of live and dead owners, that are unserved for over {@code minDuration}.
+   */
+  public List<RegionRecord> listUnservedRegions(Duration minDuration) {
+    return state.getOwnerIds().stream()
+        .flatMap(ownerId -> state.getOwnedRegions(ownerId).stream())
+        .filter(record -> getUnservedDuration(record).compareTo(minDuration) > 0)
+        .toList();
+  }
+
+  /** Completes once {@link #listUnservedRegions} omits the regions that serve by now. */
+  public CompletableFuture<Void> refreshUnservedRegions(Duration minDuration) {
+    return listUnservedRegions(minDuration).isEmpty()
+        ? Futures.completedVoid()
+        : monitor.refreshReports();
+  }
+
+  /** Describes, by owner id, its log's stall, or the last failure to fence it or open regions. */
+  public Map<Long, String> describeLastFailures() {
+    var failuresByOwnerId = new HashMap<>(reconciler.getOpenFailuresByServerId());
+    monitor
+        .listStalledServers()
+        .forEach(
+            server ->
+                failuresByOwnerId.put(
+                    server.getId(),
+                    "the log of %s has been stalled for %d s"
+                        .formatted(server.record.getName(), server.logStall.toSeconds())));
+    failuresByOwnerId.putAll(fenceFailuresByLogId);
+    return failuresByOwnerId;
+  }
+
+  /**
+   * Returns whether a fence has timed out while most region servers reach more file servers than
+   * {@code liveFileServerCount}, which is this master's count, or while one has done so for long.
+   */
+  public boolean isFenceBlockedByPartition(int liveFileServerCount) {
+    long timeoutNanos =
+        MIN_FENCE_TIMEOUT
+            .plus(FENCE_TIMEOUT_PER_FILE_SERVER.multipliedBy(liveFileServerCount))
+            .toNanos();
+    if (fenceStartNanosByLogId.values().stream()
+        .noneMatch(startNanos -> term.getNowNanos() - startNanos > timeoutNanos)) {
+      return false;
+    }
+    List<ServerSession> servers = monitor.listJoinedServers();
+    return monitor.isMasterPartitioned()
+        || 2
+                * servers.stream()
+                    .filter(server -> server.liveFileServerCount > liveFileServerCount)
+                    .count()
+            > servers.size();
+  }
+
+  /** Steps 1 to 5, unless they are in progress. */
+  private void recoverServer(long serverId) {
+    if (startNanosByServerId.putIfAbsent(serverId, term.getNowNanos()) == null) {
+      if (Reconciler.needsSeveralBatches(state.getOwnedRegions(serverId))) {
+        monitor.getReplayPeriod().recordBulkTakeover();
+      }
+      term.runInBackground(
+          revokeServer(serverId)
+              .thenCompose(_ -> fenceLog(serverId))
+              .thenCompose(_ -> reassignRegions(serverId))
+              .whenComplete((_, _) -> startNanosByServerId.remove(serverId)),
+          "recovering serverId=" + serverId);
+    }
+  }
+
+  /** Steps 3 to 5. */
+  private CompletableFuture<Void> reassignRegions(long serverId) {
+    return reassignRemainingRegions(serverId, /* hadSplits= */ false, /* wasPriorityOnly= */ false);
+  }
+
+  private CompletableFuture<Void> awaitPriorityOpening(List<RegionRecord> records) {
+    CompletableFuture<Void> opening =
+        awaitEndOrTimeout(
+            term.retryFor(PRIORITY_OPEN_TIMEOUT, () -> reconciler.openRegions(records)),
+            PRIORITY_OPEN_TIMEOUT);
+    priorityOpenings = CompletableFuture.allOf(priorityOpenings, opening);
+    return opening;
+  }
+
+  /**
+   * Steps 3 to 5, for one batch of regions after another. Priority regions get at most every second
+   * takeover to themselves, because a batch serves only once all of its claims are committed.
+   */
+  private CompletableFuture<Void> reassignRemainingRegions(
+      long serverId, boolean hadSplits, boolean wasPriorityOnly) {
+    if (state.getOwnedRegions(serverId).isEmpty()) {
+      return Futures.completedVoid();
+    }
+    return chooseNewOwners(serverId)
+        .thenCompose(
+            newOwnerIds -> {
+              boolean isPriorityOnly =
+                  !wasPriorityOnly && priorities.needsPriorityTakeover(serverId, hadSplits);
+              return commitTakeover(serverId, newOwnerIds, isPriorityOnly)
+                  .thenCompose(
+                      records ->
+                          isPriorityOnly
+                              ? awaitPriorityOpening(records)
+                              : requestOpening(serverId, records))
+                  .thenCompose(_ -> priorityOpenings)
+                  .thenCompose(
+                      _ ->
+                          reassignRemainingRegions(
+                              serverId, hadSplits || isPriorityOnly, isPriorityOnly));
+            });
+  }
+
+  /** Step 1. Without its row, the incarnation can commit nothing. */
+  private CompletableFuture<Void> revokeServer(long serverId) {
+    ServerRecord server = state.findServer(serverId);
+    return server == null
+        ? store.awaitDurable()
+        : store.update(edit -> edit.removeRow(MetadataRows.of(server)));
+  }
+
+  /**
+   * Step 2, after which the incarnation acknowledges nothing. A server that still runs learns from
+   * it to register again. It is tried until it succeeds: a file server that a seal needs may
+   * return.
+   */
+  private CompletableFuture<Void> fenceLog(long logId) {
+    fenceStartNanosByLogId.putIfAbsent(logId, term.getNowNanos());
+    return term.retryFor(FENCE_WARNING_INTERVAL, () -> logService.fenceLog(logId))
+        .thenRun(
+            () -> {
+              fenceStartNanosByLogId.remove(logId);
+              fenceFailuresByLogId.remove(logId);
+              monitor.recordFence(logId);
+            })
+        .exceptionallyCompose(
+            failure -> {
+              if (!term.isActive()) {
+                return failedFuture(failure);
+              }
+              LOGGER.warn("cannot fence logId={}: {}", logId, Futures.unwrap(failure).toString());
+              fenceFailuresByLogId.put(
+                  logId,
+                  "the fence of logId=%d failed: %s"
+                      .formatted(logId, Futures.unwrap(failure).getMessage()));
+              return Futures.sleep(term.getLoop(), FENCE_RETRY_DELAY)
+                  .thenCompose(_ -> fenceLog(logId));
+            });
+  }
+
+  /** Step 3. */
+  private CompletableFuture<List<Long>> chooseNewOwners(long serverId) {
+    return scheduler.awaitNewOwnerIds(serverId, requireNonNull(startNanosByServerId.get(serverId)));
+  }
+
+  /**
+   * Step 4, the commit point. Equal shares replay fastest, and the balancer corrects them later.
+   */
+  private CompletableFuture<List<RegionRecord>> commitTakeover(
+      long serverId, List<Long> newOwnerIds, boolean isPriorityOnly) {
+    term.reachFailpoint(Failpoint.TAKEOVER_LOG_FENCED);
+    var records = new ArrayList<RegionRecord>();
+    for (RegionRecord record : priorities.selectNextBatch(serverId, isPriorityOnly)) {
+      long newOwnerId = newOwnerIds.get(records.size() % newOwnerIds.size());
+      reconciler.recordUnservedDuration(record, getUnservedDuration(record));
+      records.add(RecordTransitions.takeOver(record, newOwnerId));
+    }
+    LOGGER.info("reassigning {} regions of serverId={}", records.size(), serverId);
+    newOwnerIds.forEach(monitor::recordTakeover);
+    if (records.size() < state.getOwnedRegions(serverId).size()) {
+      monitor.getReplayPeriod().recordBulkTakeover();
+    }
+    return store
+        .update(edit -> records.forEach(record -> edit.putRow(MetadataRows.of(record))))
+        .thenRun(() -> term.reachFailpoint(Failpoint.TAKEOVER_COMMITTED))
+        .thenApply(_ -> records);
+  }
+
+  /**
+   * Step 5. Each new owner replays the log in its {@code RegionOpener}. Completes when the next
+   * takeover from {@code serverId} may start. An earlier one would delay every claim of this batch.
+   */
+  private CompletableFuture<Void> requestOpening(long serverId, List<RegionRecord> records) {
+    CompletableFuture<Void> opening = reconciler.openRegions(records);
+    term.runInBackground(opening, "opening regions");
+    return state.getOwnedRegions(serverId).isEmpty()
+        ? Futures.completedVoid()
+        : awaitEndOrTimeout(opening, BATCH_OPEN_TIMEOUT);
+  }
+
+  private CompletableFuture<Void> awaitEndOrTimeout(
+      CompletableFuture<Void> opening, Duration timeout) {
+    return Futures.awaitEnd(opening).acceptEither(Futures.sleep(term.getLoop(), timeout), _ -> {});
+  }
+
+  private Duration getUnservedDuration(RegionRecord record) {
+    long nowNanos = term.getNowNanos();
+    long startNanos = startNanosByServerId.getOrDefault(record.getOwnerId(), nowNanos);
+    return Collections.max(
+        List.of(
+            Duration.ofNanos(nowNanos - startNanos),
+            reconciler.getUnservedDuration(record),
+            monitor.getLogStallDuration(record.getOwnerId())));
+  }
+}

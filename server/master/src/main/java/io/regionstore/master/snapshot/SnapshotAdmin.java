@@ -1,0 +1,185 @@
+package io.regionstore.master.snapshot;
+
+import static io.regionstore.runtime.StoreException.checkArgument;
+
+import io.regionstore.master.store.MetadataEdit;
+import io.regionstore.master.store.MetadataRows;
+import io.regionstore.master.store.MetadataState;
+import io.regionstore.master.store.MetadataStore;
+import io.regionstore.master.store.RegionBatch;
+import io.regionstore.master.store.SnapshotIndex;
+import io.regionstore.master.store.SnapshotQuota;
+import io.regionstore.master.store.SnapshotRecord;
+import io.regionstore.master.store.SnapshotWriter;
+import io.regionstore.master.store.TableQuota;
+import io.regionstore.master.table.DroppedCreations;
+import io.regionstore.master.table.RegionAdmin;
+import io.regionstore.master.table.SchemaRules;
+import io.regionstore.master.table.TableIds;
+import io.regionstore.master.table.UndoSnapshots;
+import io.regionstore.master.term.MasterTerm;
+import io.regionstore.protocol.CreateSnapshotRequest;
+import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.ReadSnapshotRequest;
+import io.regionstore.protocol.SnapshotHandle;
+import io.regionstore.protocol.SnapshotList;
+import io.regionstore.protocol.SnapshotPage;
+import io.regionstore.protocol.SnapshotSummary;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.runtime.TaskLimiter;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Creates, lists, reads and drops snapshots on request. {@code TableCreator} clones them. */
+public final class SnapshotAdmin {
+  private final MetadataStore store;
+  private final MetadataState state;
+  private final SnapshotIndex snapshots;
+  private final RegionAdmin regionAdmin;
+  private final SnapshotWriter writer;
+  private final SnapshotQuota quota;
+  private final TableQuota tableQuota;
+
+  /** One copy at a time, because the quota counts a snapshot only once its copy is complete. */
+  private final TaskLimiter copyLimiter = new TaskLimiter(1);
+
+  public SnapshotAdmin(
+      MasterTerm term, MetadataStore store, RegionAdmin regionAdmin, SnapshotWriter writer) {
+    this.store = store;
+    this.state = store.getState();
+    this.snapshots = state.getSnapshots();
+    this.regionAdmin = regionAdmin;
+    this.writer = writer;
+    tableQuota = new TableQuota(term, state);
+    quota = new SnapshotQuota(term, snapshots);
+  }
+
+  public CompletableFuture<SnapshotSummary> createSnapshot(
+      CreateSnapshotRequest request, SnapshotSummary.Cause cause) {
+    SchemaRules.checkTableName(request.getTableName());
+    SchemaRules.checkName("snapshot", request.getSnapshotName());
+    checkArgument(
+        !UndoSnapshots.isReservedName(request.getSnapshotName()),
+        "the name '" + request.getSnapshotName() + "' is reserved for undo snapshots");
+    return store
+        .read(() -> findEarlierAttempt(request))
+        .thenCompose(
+            earlier ->
+                earlier
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> flushAndWrite(request, cause)));
+  }
+
+  public CompletableFuture<SnapshotList> listSnapshots() {
+    return store.read(
+        () ->
+            SnapshotList.newBuilder()
+                .addAllSnapshots(
+                    snapshots.getRecords().stream().map(SnapshotRecord::getSummary).toList())
+                .build());
+  }
+
+  public CompletableFuture<SnapshotPage> readSnapshot(ReadSnapshotRequest request) {
+    checkArgument(
+        request.getStartIndex() >= 0, "startIndex=" + request.getStartIndex() + " is negative");
+    return store.read(
+        () ->
+            SnapshotPage.newBuilder()
+                .setSchema(snapshots.getByHandle(request.getSnapshot()).getSchema())
+                .addAllRegions(
+                    snapshots
+                        .streamRegionRecords(
+                            request.getSnapshot().getSnapshotId(), request.getStartIndex())
+                        .takeWhile(new RegionBatch()::tryAdd)
+                        .toList())
+                .build());
+  }
+
+  /** Removes the snapshot's row, if it exists. {@link SnapshotCleaner} removes its regions. */
+  public CompletableFuture<Empty> dropSnapshot(SnapshotHandle handle) {
+    return store
+        .update(
+            edit ->
+                snapshots
+                    .findByHandle(handle)
+                    .ifPresent(snapshot -> removeSnapshot(snapshot, edit)))
+        .thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  private void removeSnapshot(SnapshotRecord snapshot, MetadataEdit edit) {
+    edit.removeRow(MetadataRows.of(snapshot));
+    if (snapshot.getSummary().getCause() == SnapshotSummary.Cause.REQUEST) {
+      DroppedCreations.recordDrop(state, snapshot.getCreateRequestId(), edit);
+    }
+  }
+
+  private CompletableFuture<SnapshotSummary> flushAndWrite(
+      CreateSnapshotRequest request, SnapshotSummary.Cause cause) {
+    return store
+        .read(
+            () -> {
+              long tableId =
+                  TableIds.getRequestedTable(state, request.getTableName(), request.getTableId())
+                      .getSchema()
+                      .getTableId();
+              quota.checkCapacity(cause, state.getTableRegions(tableId));
+              return tableId;
+            })
+        .thenCompose(
+            tableId ->
+                regionAdmin
+                    .flushRegions(tableId)
+                    .thenCompose(
+                        _ -> copyLimiter.submit(() -> copyWithinQuota(request, cause, tableId))));
+  }
+
+  private CompletableFuture<SnapshotSummary> copyWithinQuota(
+      CreateSnapshotRequest request, SnapshotSummary.Cause cause, long tableId) {
+    Optional<SnapshotSummary> earlier = findEarlierAttempt(request);
+    if (earlier.isPresent()) {
+      return store.read(earlier::get);
+    }
+    quota.checkCapacity(cause, state.getTableRegions(tableId));
+    tableQuota.checkSnapshotCapacity(cause, tableId);
+    return writer.writeSnapshot(
+        tableId, (snapshot, edit) -> commitSnapshot(request, cause, snapshot, edit));
+  }
+
+  private SnapshotSummary commitSnapshot(
+      CreateSnapshotRequest request,
+      SnapshotSummary.Cause cause,
+      SnapshotRecord.Builder snapshot,
+      MetadataEdit edit) {
+    Optional<SnapshotSummary> earlier = findEarlierAttempt(request);
+    if (earlier.isPresent()) {
+      return earlier.get();
+    }
+    quota.checkCapacity(cause, state.getTableRegions(snapshot.getSchema().getTableId()));
+    snapshot
+        .setCreateRequestId(request.getRequestId())
+        .getSummaryBuilder()
+        .setCause(cause)
+        .setName(request.getSnapshotName());
+    // Commit point: the snapshot exists.
+    edit.putRow(MetadataRows.of(snapshot.build()));
+    return snapshot.getSummary();
+  }
+
+  /**
+   * Returns the result of another attempt of {@code request}, or throws if another request has its
+   * name or the result has been dropped.
+   */
+  private Optional<SnapshotSummary> findEarlierAttempt(CreateSnapshotRequest request) {
+    DroppedCreations.checkNotDropped(
+        state, request.getRequestId(), "snapshot", request.getSnapshotName());
+    Optional<SnapshotRecord> existing = snapshots.findByName(request.getSnapshotName());
+    if (existing.isPresent()
+        && (request.getRequestId() == 0
+            || existing.get().getCreateRequestId() != request.getRequestId())) {
+      throw new StoreException(
+          ErrorCode.ALREADY_EXISTS, "snapshot '" + request.getSnapshotName() + "' already exists");
+    }
+    return existing.map(SnapshotRecord::getSummary);
+  }
+}

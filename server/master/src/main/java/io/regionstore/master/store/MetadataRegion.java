@@ -1,0 +1,320 @@
+package io.regionstore.master.store;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.coordination.StoredMessages;
+import io.regionstore.fileservice.FileService;
+import io.regionstore.log.LogService;
+import io.regionstore.log.WriteAheadLog;
+import io.regionstore.master.term.MasterTerm;
+import io.regionstore.metadata.ClusterView;
+import io.regionstore.protocol.ByteReader;
+import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.ClusterTimes;
+import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.FamilySchema;
+import io.regionstore.protocol.FileReferences;
+import io.regionstore.protocol.GetRequest;
+import io.regionstore.protocol.GetResponse;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.MultiScanRequest;
+import io.regionstore.protocol.MultiScanResponse;
+import io.regionstore.protocol.MutationCursor;
+import io.regionstore.protocol.PackedMutations;
+import io.regionstore.protocol.RegionLocation;
+import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.Rejection;
+import io.regionstore.protocol.RowEntryCursor;
+import io.regionstore.protocol.ScanRequest;
+import io.regionstore.protocol.ScanResponse;
+import io.regionstore.protocol.TableSchema;
+import io.regionstore.protocol.WriteRequest;
+import io.regionstore.region.RegionHost;
+import io.regionstore.region.core.ProcessBudgets;
+import io.regionstore.region.core.RegionSettings;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Settings;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.storage.StorageSettings;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one region of the metadata table, in a {@link RegionHost} on this term's log. Each row has
+ * the key that {@link MetadataRows} derives, and one cell, {@code metadata:row}, with a {@link
+ * MetadataRow}. The root record carries the format version.
+ */
+public final class MetadataRegion implements MetadataStorage {
+  public static final long TABLE_ID = DataMethods.METADATA_TABLE_ID;
+  public static final long REGION_ID = 1;
+  private static final int FAMILY_ID = 1;
+  private static final byte[] QUALIFIER = "row".getBytes(StandardCharsets.UTF_8);
+
+  /** Bounds the log that the next master replays before it is active. */
+  private static final long MAX_FLUSH_SIZE_BYTES = 16 << 20;
+
+  /** Every row is also in the {@link MetadataState}, so a larger cache would only fill the heap. */
+  private static final long MAX_BLOCK_CACHE_BYTES = 32 << 20;
+
+  /** In a smaller heap, the flush size and the block cache shrink in proportion. */
+  private static final long UNSCALED_HEAP_BYTES = 1000 << 20;
+
+  private static final double MIN_HEAP_SCALE = 0.125;
+
+  /** Commits wait above this share. A flush of all regions rewrites every record within seconds. */
+  private static final int MEMTABLE_HEAP_DIVISOR = 10;
+
+  private static final long MIN_MEMTABLE_BYTES = 16 << 20;
+
+  /** A low limit for users' rows must not reject a region's record, which grows with its files. */
+  private static final long MIN_ROW_LIMIT_BYTES = 32 << 20;
+
+  /** Smaller files load sooner in one scan than after the search for split keys. */
+  private static final int MIN_CONCURRENT_PAGE_COUNT = 4;
+
+  public static final TableSchema SCHEMA =
+      TableSchema.newBuilder()
+          .setTableId(TABLE_ID)
+          .setName(DataMethods.METADATA_TABLE_NAME)
+          .setVersion(1)
+          .addFamilies(FamilySchema.newBuilder().setFamilyId(FAMILY_ID).setName("metadata"))
+          .setLastFamilyId(FAMILY_ID)
+          .setMaxRegionSizeBytes(Long.MAX_VALUE)
+          .build();
+
+  private final MasterTerm term;
+  private final WriteAheadLog log;
+  private final MetadataStore rootStore;
+  private final RegionHost host;
+  private boolean isWriteRejected;
+
+  public MetadataRegion(
+      MasterTerm term,
+      WriteAheadLog log,
+      LogService logService,
+      FileService fileService,
+      MetadataStore rootStore) {
+    this.term = term;
+    this.log = log;
+    this.rootStore = rootStore;
+    host =
+        new RegionHost(
+            adjustSettings(term),
+            new ProcessBudgets(),
+            log,
+            logService,
+            fileService,
+            rootStore,
+            new View());
+    term.addCleanup(host::close);
+  }
+
+  /** Opens the region, which replays its predecessors' logs, and loads every row. */
+  public CompletableFuture<MetadataState> loadState() {
+    var loader =
+        new MetadataLoader(
+            term, range -> term.retry(() -> host.findSplitKey(REGION_ID, range)), this::scanPage);
+    return term.retry(() -> host.openRegions(List.of(getRecord())))
+        .thenCompose(_ -> loader.loadState(/* isConcurrent= */ hasManyPages()));
+  }
+
+  public static StoreException createReadOnlyError() {
+    return new StoreException(
+        ErrorCode.INVALID_ARGUMENT, "table '" + SCHEMA.getName() + "' is read-only");
+  }
+
+  public RegionRecord getRecord() {
+    return requireNonNull(rootStore.getState().findRegion(REGION_ID));
+  }
+
+  public MetadataStore getRootStore() {
+    return rootStore;
+  }
+
+  public Duration getLogStallDuration() {
+    return log.getStallDuration();
+  }
+
+  /** Returns whether the last write attempt was rejected, and the log is not the cause. */
+  public boolean isAwaitingFlush() {
+    return isWriteRejected && log.getPendingBytes() == 0;
+  }
+
+  public CompletableFuture<GetResponse> get(GetRequest request) {
+    return convertFenceFailure(host.get(request));
+  }
+
+  public CompletableFuture<ScanResponse> scan(ScanRequest request) {
+    return convertFenceFailure(host.scan(request));
+  }
+
+  public CompletableFuture<MultiScanResponse> scanRanges(MultiScanRequest request) {
+    return convertFenceFailure(host.scanRanges(request));
+  }
+
+  @Override
+  public CompletableFuture<Void> writeChanges(List<RowChange> changes) {
+    var entries = new ByteWriter(1024);
+    var mutations = new ByteWriter(1024);
+    for (RowChange change : changes) {
+      mutations.truncate(0);
+      PackedMutations.writeDeleteRow(mutations);
+      if (!change.isRemoval()) {
+        PackedMutations.writeSetCell(
+            mutations,
+            FAMILY_ID,
+            QUALIFIER,
+            /* timestampMicros= */ 0,
+            change.newRow().toByteArray());
+      }
+      RowEntryCursor.writeEntry(
+          entries,
+          change.key().getBytes(StandardCharsets.UTF_8),
+          RowEntryCursor.NO_CLIENT_ID,
+          /* operationTimeNanos= */ 0,
+          new byte[0],
+          mutations);
+    }
+    var request =
+        new WriteRequest(TABLE_ID, SCHEMA.getVersion(), entries.getArray(), entries.getLength());
+    return term.retry(
+        () ->
+            host.writeImmediately(request)
+                .thenAccept(
+                    response -> {
+                      isWriteRejected = response.getRejectionsCount() > 0;
+                      if (isWriteRejected) {
+                        throw createRejectionError(response.getRejections(0));
+                      }
+                    }));
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitReadBarrier() {
+    return log.awaitReadBarrier();
+  }
+
+  private static ProcessContext adjustSettings(MasterTerm term) {
+    ProcessContext context = term.getContext();
+    Settings settings = context.settings();
+    double heapScale =
+        Math.clamp((double) term.getHeapBytes() / UNSCALED_HEAP_BYTES, MIN_HEAP_SCALE, 1);
+    long maxFlushSizeBytes = (long) (heapScale * MAX_FLUSH_SIZE_BYTES);
+    long flushSizeBytes = Math.min(settings.get(RegionSettings.FLUSH_SIZE), maxFlushSizeBytes);
+    // A smaller log overflows during one flush, and regions stay offline for the rejected commits.
+    long logMaxSizeBytes = Math.max(settings.get(RegionSettings.LOG_MAX_SIZE), maxFlushSizeBytes);
+    long cacheBytes =
+        Math.min(
+            settings.get(StorageSettings.BLOCK_CACHE_SIZE),
+            (long) (heapScale * MAX_BLOCK_CACHE_BYTES));
+    long memtableBytes =
+        Math.min(
+            settings.get(RegionSettings.MEMTABLE_MEMORY),
+            Math.max(MIN_MEMTABLE_BYTES, term.getHeapBytes() / MEMTABLE_HEAP_DIVISOR));
+    long maxRowBytes = Math.max(settings.get(StorageSettings.MAX_ROW_SIZE), MIN_ROW_LIMIT_BYTES);
+    return context.withSettings(
+        settings
+            // No command compacts this region, and a rejected write would stop every commit.
+            .withValue(RegionSettings.AUTOMATIC_COMPACTION, "true")
+            .withValue(RegionSettings.MAX_FILE_COUNT, Integer.toString(Integer.MAX_VALUE))
+            .withValue(StorageSettings.MAX_ROW_SIZE, Long.toString(maxRowBytes))
+            .withValue(RegionSettings.MEMTABLE_MEMORY, Long.toString(memtableBytes))
+            .withValue(RegionSettings.FLUSH_SIZE, Long.toString(flushSizeBytes))
+            .withValue(RegionSettings.LOG_MAX_SIZE, Long.toString(logMaxSizeBytes))
+            .withValue(StorageSettings.BLOCK_CACHE_SIZE, Long.toString(cacheBytes)));
+  }
+
+  private boolean hasManyPages() {
+    return FileReferences.sumSizes(getRecord().getFilesList())
+        >= MIN_CONCURRENT_PAGE_COUNT * term.getSetting(StorageSettings.SCAN_PAGE_SIZE);
+  }
+
+  private CompletableFuture<ScanResponse> scanPage(KeyRange range) {
+    ScanRequest request =
+        ScanRequest.newBuilder()
+            .setTableId(TABLE_ID)
+            .setSchemaVersion(SCHEMA.getVersion())
+            .setStartKey(range.start())
+            .setEndKey(range.end())
+            .build();
+    return term.retry(
+        () ->
+            host.scan(request)
+                .thenApply(
+                    page -> {
+                      if (page.hasRejection()) {
+                        throw createRejectionError(page.getRejection());
+                      }
+                      return page;
+                    }));
+  }
+
+  public static List<MetadataRow> decodeRows(ScanResponse page) {
+    byte[] rows = page.getRows().toByteArray();
+    var decodedRows = new ArrayList<MetadataRow>();
+    var reader = new ByteReader();
+    var cells = new MutationCursor();
+    reader.reset(rows, 0, rows.length);
+    while (reader.hasRemaining()) {
+      reader.skipBytes(reader.readVarint()); // The key follows from the value.
+      int cellsLength = reader.readVarint();
+      cells.reset(rows, reader.skipBytes(cellsLength), cellsLength);
+      while (cells.advance()) {
+        decodedRows.add(
+            StoredMessages.parse(MetadataRow.parser(), cells.copyValue(), "a metadata row"));
+      }
+    }
+    return decodedRows;
+  }
+
+  /** {@code FENCED} concerns this master; for its caller it means only "ask the next master". */
+  private static <T> CompletableFuture<T> convertFenceFailure(CompletableFuture<T> response) {
+    return response.exceptionallyCompose(
+        failure ->
+            StoreException.getCode(failure) == ErrorCode.FENCED
+                ? Futures.fail(ErrorCode.UNAVAILABLE, "this master has been deposed")
+                : response);
+  }
+
+  private static StoreException createRejectionError(Rejection rejection) {
+    boolean isRetryable =
+        rejection.getReason() == Rejection.Reason.OVERLOADED
+            || rejection.getReason() == Rejection.Reason.OFFLINE;
+    return new StoreException(
+        isRetryable ? ErrorCode.UNAVAILABLE : ErrorCode.INTERNAL,
+        "the metadata region rejected the request with "
+            + rejection.getReason()
+            + " "
+            + rejection.getMessage());
+  }
+
+  /** The metadata has no age limit, assigned timestamp or operation id, so it needs no time. */
+  private record View() implements ClusterView {
+    @Override
+    public @Nullable TableSchema findSchema(long tableId) {
+      return tableId == TABLE_ID ? SCHEMA : null;
+    }
+
+    @Override
+    public @Nullable RegionLocation findLocation(long tableId, ByteString key, boolean isReverse) {
+      return null;
+    }
+
+    @Override
+    public long getClusterTimeMicros() {
+      return 0;
+    }
+
+    @Override
+    public ClusterTimes getClusterTimes() {
+      return ClusterTimes.createWithoutSteps(0);
+    }
+  }
+}

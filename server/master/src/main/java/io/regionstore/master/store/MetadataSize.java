@@ -1,0 +1,71 @@
+package io.regionstore.master.store;
+
+import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.TableSchema;
+
+/**
+ * The size of tables' metadata in the master.
+ *
+ * @param heapBytes an estimate for the parsed messages and their indexes
+ * @param splitKeyBytes the regions' start keys, which dominate a large cluster map
+ */
+public record MetadataSize(long heapBytes, long splitKeyBytes) {
+  public static final MetadataSize ZERO = new MetadataSize(0, 0);
+
+  /** The record's objects and index entries, its location and its last report. */
+  private static final long REGION_OVERHEAD_BYTES = 1_200;
+
+  /**
+   * The cluster map, its packed snapshot and its history hold further copies of a region's keys.
+   */
+  private static final long KEY_COPY_COUNT = 2;
+
+  private static final long FILE_REFERENCE_OVERHEAD_BYTES = 320;
+  private static final long TIME_RANGE_OVERHEAD_BYTES = 64;
+  private static final long TOMBSTONE_OVERHEAD_BYTES = 128;
+  private static final long TABLE_OVERHEAD_BYTES = 1_000;
+  private static final long SCHEMA_EXPANSION_FACTOR = 8;
+
+  /** Returns zero for a row that belongs to no table. */
+  public static MetadataSize estimateRowSize(MetadataRow row) {
+    return switch (row.getContentCase()) {
+      case TABLE -> estimateSchemaSize(row.getTable().getSchema());
+      case REGION -> estimateRegionSize(row.getRegion());
+      case SPLIT_PARENT -> estimateRegionSize(row.getSplitParent().getParent());
+      default -> ZERO;
+    };
+  }
+
+  public static MetadataSize estimateSchemaSize(TableSchema schema) {
+    return new MetadataSize(
+        TABLE_OVERHEAD_BYTES + SCHEMA_EXPANSION_FACTOR * schema.getSerializedSize(), 0);
+  }
+
+  public static MetadataSize estimateRegionSize(RegionRecord record) {
+    long heapBytes =
+        REGION_OVERHEAD_BYTES
+            + record.getSerializedSize()
+            + KEY_COPY_COUNT * (record.getStartKey().size() + record.getEndKey().size())
+            + record.getRangeTombstonesCount() * TOMBSTONE_OVERHEAD_BYTES;
+    for (FileReference file : record.getFilesList()) {
+      heapBytes +=
+          FILE_REFERENCE_OVERHEAD_BYTES
+              + file.getFamilyTimeRangesCount() * TIME_RANGE_OVERHEAD_BYTES;
+    }
+    return new MetadataSize(heapBytes, record.getStartKey().size());
+  }
+
+  /** Returns a lower bound for records whose serialized sizes add up to {@code recordBytes}. */
+  public static MetadataSize estimateMinSize(int regionCount, long recordBytes) {
+    return new MetadataSize(regionCount * REGION_OVERHEAD_BYTES + recordBytes, 0);
+  }
+
+  public MetadataSize addSize(MetadataSize other) {
+    return new MetadataSize(heapBytes + other.heapBytes, splitKeyBytes + other.splitKeyBytes);
+  }
+
+  public MetadataSize subtractSize(MetadataSize other) {
+    return new MetadataSize(heapBytes - other.heapBytes, splitKeyBytes - other.splitKeyBytes);
+  }
+}

@@ -1,0 +1,76 @@
+package io.regionstore.master.store;
+
+import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.RegionRecord;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Counts the references to files and logs in the region records of tables and snapshots. It is
+ * derived and never stored.
+ */
+public final class ReferenceCounts {
+  private final Map<Long, Integer> countsByFileId = new HashMap<>();
+  private final Map<Long, Integer> partialCountsByFileId = new HashMap<>();
+  private final Map<Long, Integer> countsByLogId = new HashMap<>();
+
+  void addRegion(RegionRecord record) {
+    countRegion(record, 1);
+  }
+
+  void removeRegion(RegionRecord record) {
+    countRegion(record, -1);
+  }
+
+  /** A snapshot never rewrites its partial references, so they do not count as reference debt. */
+  void addSnapshotRegion(RegionRecord record) {
+    countFiles(record, 1);
+  }
+
+  void removeSnapshotRegion(RegionRecord record) {
+    countFiles(record, -1);
+  }
+
+  public boolean isFileReferenced(long fileId) {
+    return countsByFileId.containsKey(fileId);
+  }
+
+  /** Returns a live view of the referenced files. */
+  public Set<Long> getFileIds() {
+    return countsByFileId.keySet();
+  }
+
+  /** Returns a live view of the referenced logs. */
+  public Set<Long> getLogIds() {
+    return countsByLogId.keySet();
+  }
+
+  boolean hasPartialReference(long fileId) {
+    return partialCountsByFileId.containsKey(fileId);
+  }
+
+  public boolean isLogReferenced(long logId) {
+    return countsByLogId.containsKey(logId);
+  }
+
+  private void countFiles(RegionRecord record, int delta) {
+    record.getFilesList().forEach(file -> addToCount(countsByFileId, file.getFileId(), delta));
+  }
+
+  private void countRegion(RegionRecord record, int delta) {
+    countFiles(record, delta);
+    for (FileReference file : record.getFilesList()) {
+      if (file.getIsPartial()) {
+        addToCount(partialCountsByFileId, file.getFileId(), delta);
+      }
+    }
+    record.getRedoPointsList().forEach(redo -> addToCount(countsByLogId, redo.getLogId(), delta));
+  }
+
+  private static void addToCount(Map<Long, Integer> counts, long id, int delta) {
+    if (counts.merge(id, delta, Integer::sum) == 0) {
+      counts.remove(id);
+    }
+  }
+}

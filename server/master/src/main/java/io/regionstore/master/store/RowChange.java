@@ -1,0 +1,31 @@
+package io.regionstore.master.store;
+
+import io.regionstore.metadata.RecordTransitions;
+
+/**
+ * The effect of a commit on one row.
+ *
+ * @param oldRow the default instance if the row was absent
+ * @param newRow the default instance if the row was removed
+ */
+public record RowChange(String key, MetadataRow oldRow, MetadataRow newRow) {
+  public static final MetadataRow ABSENT = MetadataRow.getDefaultInstance();
+
+  /** Returns whether a region has an owner that has yet to open it, unlike a split's daughter. */
+  public boolean isAssignment() {
+    return hasNewOwner() && !RecordTransitions.isOpenedByOwner(newRow.getRegion());
+  }
+
+  /** Returns whether clients must find a region's range on another server. */
+  public boolean isOwnerChange() {
+    return isAssignment() || (hasNewOwner() && oldRow.hasRegion());
+  }
+
+  boolean isRemoval() {
+    return newRow.getContentCase() == MetadataRow.ContentCase.CONTENT_NOT_SET;
+  }
+
+  private boolean hasNewOwner() {
+    return newRow.hasRegion() && newRow.getRegion().getOwnerId() != oldRow.getRegion().getOwnerId();
+  }
+}

@@ -1,0 +1,108 @@
+package io.regionstore.master.store;
+
+import static io.regionstore.runtime.StoreException.checkArgument;
+
+import io.regionstore.master.term.MasterSettings;
+import io.regionstore.master.term.MasterTerm;
+import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.SnapshotSummary;
+import java.util.Collection;
+import java.util.function.Predicate;
+
+/**
+ * Bounds the metadata of all snapshots, which the master holds in memory and loads in a failover.
+ */
+public final class SnapshotQuota {
+  static final int HEAP_DIVISOR = 4;
+  private static final int TEMPORARY_RESERVE_DIVISOR = 4;
+
+  /** The snapshots' share of the heap, with the reserve for backups and restores. */
+  static final double MAX_HEAP_FRACTION = (1 + 1.0 / TEMPORARY_RESERVE_DIVISOR) / HEAP_DIVISOR;
+
+  /**
+   * What a snapshot counts for by itself. It bounds the number of snapshots, and so the size of
+   * their list.
+   */
+  private static final long SNAPSHOT_OVERHEAD_BYTES = 100 << 10;
+
+  /** The row's key, message objects and index entries. */
+  private static final long REGION_OVERHEAD_BYTES = 350;
+
+  private final SnapshotIndex snapshots;
+  private final long maxBytes;
+
+  /** What backups and restores may use beyond {@link #maxBytes}, without any eviction. */
+  private final long temporaryReserveBytes;
+
+  public SnapshotQuota(MasterTerm term, SnapshotIndex snapshots) {
+    this.snapshots = snapshots;
+    maxBytes =
+        Math.min(
+            term.getSetting(MasterSettings.SNAPSHOT_MEMORY), term.getHeapBytes() / HEAP_DIVISOR);
+    temporaryReserveBytes = maxBytes / TEMPORARY_RESERVE_DIVISOR;
+  }
+
+  static long estimateRegionBytes(RegionRecord record) {
+    return REGION_OVERHEAD_BYTES + record.getSerializedSize();
+  }
+
+  static long estimateCopyBytes(Collection<RegionRecord> records) {
+    return records.stream().mapToLong(SnapshotQuota::estimateRegionBytes).sum();
+  }
+
+  public static long estimateSnapshotBytes(SnapshotRecord snapshot) {
+    return SNAPSHOT_OVERHEAD_BYTES
+        + snapshot.getSerializedSize()
+        + snapshot.getSummary().getMemoryBytes();
+  }
+
+  static long estimateTotalBytes(SnapshotIndex snapshots) {
+    return snapshots.getRecords().stream().mapToLong(SnapshotQuota::estimateSnapshotBytes).sum();
+  }
+
+  public static boolean isUndoCause(SnapshotSummary.Cause cause) {
+    return cause == SnapshotSummary.Cause.DROP || cause == SnapshotSummary.Cause.ALTER;
+  }
+
+  public static boolean isTemporaryCause(SnapshotSummary.Cause cause) {
+    return cause == SnapshotSummary.Cause.BACKUP || cause == SnapshotSummary.Cause.RESTORE;
+  }
+
+  /** Returns the bytes above the limit. It is negative while there is free capacity. */
+  public long computeExcessBytes() {
+    return estimateTotalBytes(snapshots)
+        - Math.min(sumBytes(SnapshotQuota::isTemporaryCause), temporaryReserveBytes)
+        - maxBytes;
+  }
+
+  /**
+   * Throws {@code INVALID_ARGUMENT} if a snapshot of {@code regions} would exceed the limit. Undo
+   * snapshots do not count, because the {@code UndoExpirer} drops the oldest above the limit.
+   */
+  public void checkCapacity(SnapshotSummary.Cause cause, Collection<RegionRecord> regions) {
+    checkCapacity(
+        cause, regions.size(), regions.stream().mapToLong(RegionRecord::getSerializedSize).sum());
+  }
+
+  /** {@code recordBytes} is the serialized size of all {@code regionCount} records. */
+  public void checkCapacity(SnapshotSummary.Cause cause, int regionCount, long recordBytes) {
+    long newBytes = SNAPSHOT_OVERHEAD_BYTES + regionCount * REGION_OVERHEAD_BYTES + recordBytes;
+    long requestedBytes = sumBytes(other -> other == SnapshotSummary.Cause.REQUEST);
+    long temporaryExcessBytes = sumBytes(SnapshotQuota::isTemporaryCause) - temporaryReserveBytes;
+    long excessBytes =
+        isTemporaryCause(cause)
+            ? newBytes + temporaryExcessBytes + Math.min(0, requestedBytes - maxBytes)
+            : newBytes + Math.max(0, temporaryExcessBytes) + requestedBytes - maxBytes;
+    checkArgument(
+        excessBytes <= 0,
+        "the snapshots' metadata would exceed its limit of %d bytes by %d: drop a snapshot, or raise %s and the master's heap"
+            .formatted(maxBytes, excessBytes, MasterSettings.SNAPSHOT_MEMORY.key()));
+  }
+
+  private long sumBytes(Predicate<SnapshotSummary.Cause> causeFilter) {
+    return snapshots.getRecords().stream()
+        .filter(snapshot -> causeFilter.test(snapshot.getSummary().getCause()))
+        .mapToLong(SnapshotQuota::estimateSnapshotBytes)
+        .sum();
+  }
+}

@@ -1,0 +1,90 @@
+package io.regionstore.master.store;
+
+import static io.regionstore.runtime.StoreException.checkArgument;
+
+import io.regionstore.master.term.MasterTerm;
+import io.regionstore.protocol.SnapshotSummary;
+
+/**
+ * Rejects a new table whose metadata the master could not hold, and a snapshot that would restrict
+ * the tables. The {@link GrowthLimiter} lets existing tables grow somewhat further.
+ */
+public final class TableQuota {
+  private static final double HEAP_FRACTION = 0.4;
+
+  /** A snapshot of the cluster map and its history must fit one message of 160 MiB. */
+  static final long MAX_SPLIT_KEY_BYTES = 64 << 20;
+
+  private final MetadataState state;
+  private final long heapBytes;
+  private final long maxBytes;
+
+  public TableQuota(MasterTerm term, MetadataState state) {
+    this.state = state;
+    heapBytes = term.getHeapBytes();
+    maxBytes = (long) (HEAP_FRACTION * heapBytes);
+  }
+
+  /** Throws {@code INVALID_ARGUMENT} if {@code additionalSize} would exceed a limit. */
+  public void checkCapacity(String tableName, MetadataSize additionalSize) {
+    checkCapacity(tableName, additionalSize, /* consumesUndoSnapshot= */ false);
+  }
+
+  public void checkCapacity(
+      String tableName, MetadataSize additionalSize, boolean consumesUndoSnapshot) {
+    RetainedSnapshots snapshots = RetainedSnapshots.of(state.getSnapshots());
+    long excessBytes =
+        (consumesUndoSnapshot ? snapshots.removeUndoSnapshot() : snapshots)
+            .computeExcessBytes(heapBytes);
+    MetadataSize totalSize =
+        state.getTablesSize().addSize(additionalSize).addSize(new MetadataSize(excessBytes, 0));
+    checkArgument(
+        totalSize.splitKeyBytes() <= MAX_SPLIT_KEY_BYTES,
+        "with table '%s', the split keys of all tables would have %d bytes, and the limit is %d: drop a table, or merge regions"
+            .formatted(tableName, totalSize.splitKeyBytes(), MAX_SPLIT_KEY_BYTES));
+    checkArgument(
+        totalSize.heapBytes() <= maxBytes,
+        ("with table '%s', the tables' metadata would take %d bytes of the master's heap, and the limit is %d:"
+                + " drop or compact a table, merge regions, drop an undo snapshot, or raise the heap of every master")
+            .formatted(tableName, totalSize.heapBytes(), maxBytes));
+  }
+
+  /**
+   * Throws {@code INVALID_ARGUMENT} if a snapshot of {@code tableId} would cause a restriction, or
+   * exhaust the heap.
+   */
+  public void checkSnapshotCapacity(SnapshotSummary.Cause cause, long tableId) {
+    RetainedSnapshots snapshots = RetainedSnapshots.of(state.getSnapshots());
+    long newBytes = SnapshotQuota.estimateCopyBytes(state.getTableRegions(tableId));
+    long excessBytes = snapshots.addSnapshot(cause, newBytes).computeExcessBytes(heapBytes);
+    long tableBytes = state.getTablesSize().heapBytes();
+    if (excessBytes > snapshots.computeExcessBytes(heapBytes)) {
+      checkSnapshotLimit(
+          cause, tableId, tableBytes + excessBytes, GrowthLimiter.SPLIT_HEAP_FRACTION);
+    }
+    // Requested flushes and replays can take the tables into the snapshots' share.
+    if (tableBytes > GrowthLimiter.FLUSH_HEAP_FRACTION * heapBytes) {
+      checkSnapshotLimit(
+          cause,
+          tableId,
+          tableBytes + SnapshotQuota.estimateTotalBytes(state.getSnapshots()) + newBytes,
+          GrowthLimiter.FLUSH_HEAP_FRACTION + SnapshotQuota.MAX_HEAP_FRACTION);
+    }
+  }
+
+  private void checkSnapshotLimit(
+      SnapshotSummary.Cause cause, long tableId, long totalBytes, double heapFraction) {
+    long limitBytes = (long) (heapFraction * heapBytes);
+    checkArgument(
+        totalBytes <= limitBytes,
+        ("with a snapshot of tableId=%d, the metadata would take %d bytes of the master's heap, and the limit is %d:"
+                + " compact a table, drop a snapshot, or raise the heap of every master%s")
+            .formatted(
+                tableId,
+                totalBytes,
+                limitBytes,
+                SnapshotQuota.isUndoCause(cause)
+                    ? ", or skip the undo snapshot with --purge (UndoMode.PURGE)"
+                    : ""));
+  }
+}

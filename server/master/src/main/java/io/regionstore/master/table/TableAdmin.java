@@ -1,0 +1,225 @@
+package io.regionstore.master.table;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.regionstore.master.clock.ClusterClock;
+import io.regionstore.master.membership.ServerMonitor;
+import io.regionstore.master.store.MetadataEdit;
+import io.regionstore.master.store.MetadataRegion;
+import io.regionstore.master.store.MetadataRows;
+import io.regionstore.master.store.MetadataState;
+import io.regionstore.master.store.MetadataStore;
+import io.regionstore.master.store.TableRecord;
+import io.regionstore.master.term.KeyedSequencer;
+import io.regionstore.protocol.AlterTableRequest;
+import io.regionstore.protocol.CloneSnapshotRequest;
+import io.regionstore.protocol.CreateTableRequest;
+import io.regionstore.protocol.DropTableRequest;
+import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.PendingSchemaChange;
+import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.TableList;
+import io.regionstore.protocol.TableRequest;
+import io.regionstore.protocol.TableSchema;
+import io.regionstore.runtime.EffectTracker;
+import io.regionstore.runtime.Futures;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Creates, clones, alters, drops and describes tables. */
+public final class TableAdmin {
+  private static final int RETAINED_ALTER_REQUEST_IDS = 64;
+
+  /** The regions and file references that one transaction of a drop removes. */
+  private static final int MAX_REMOVAL_COUNT = 5_000;
+
+  private final MetadataStore store;
+  private final MetadataState state;
+  private final ServerMonitor monitor;
+  private final ClusterClock clock;
+  private final RegionAdmin regionAdmin;
+  private final TableCreator creator;
+  private final SchemaVersions versions;
+  private final UndoSnapshots undoSnapshots;
+  private final KeyedSequencer changesByTableName;
+
+  public TableAdmin(
+      MetadataStore store,
+      ServerMonitor monitor,
+      ClusterClock clock,
+      RegionAdmin regionAdmin,
+      UndoSnapshots undoSnapshots) {
+    this.store = store;
+    this.state = store.getState();
+    this.monitor = monitor;
+    this.clock = clock;
+    changesByTableName = new KeyedSequencer(store.getTerm());
+    this.regionAdmin = regionAdmin;
+    this.undoSnapshots = undoSnapshots;
+    versions = new SchemaVersions(store);
+    creator = new TableCreator(store, monitor, clock);
+  }
+
+  public CompletableFuture<TableSchema> createTable(CreateTableRequest request) {
+    return creator.createTable(request).thenCompose(this::awaitServing);
+  }
+
+  public CompletableFuture<TableSchema> cloneSnapshot(CloneSnapshotRequest request) {
+    return creator.cloneSnapshot(request).thenCompose(this::awaitServing);
+  }
+
+  public CompletableFuture<TableSchema> alterTable(AlterTableRequest request) {
+    SchemaRules.checkTableName(request.getTableName());
+    return changesByTableName
+        .submitTask(
+            request.getTableName(),
+            () ->
+                store
+                    .read(
+                        () ->
+                            TableIds.getRequestedTable(
+                                state, request.getTableName(), request.getTableId()))
+                    .thenCompose(table -> commitAlteration(table, request)))
+        .thenCompose(this::awaitVisible);
+  }
+
+  public CompletableFuture<Empty> dropTable(DropTableRequest request) {
+    if (request.getTableId() == MetadataRegion.TABLE_ID) {
+      throw MetadataRegion.createReadOnlyError();
+    }
+    return changesByTableName
+        .submitTask(findNameToDrop(request).orElse(""), () -> commitDrop(request))
+        .thenCompose(_ -> finishDrops())
+        .thenCompose(_ -> awaitVisible(Empty.getDefaultInstance()));
+  }
+
+  /** Removes the remaining regions of dropped tables, which may be from an earlier term. */
+  public CompletableFuture<Void> finishDrops() {
+    return state
+        .findPartlyRemovedTableId()
+        .map(
+            tableId ->
+                store
+                    .update(edit -> removeSomeRegions(tableId, edit))
+                    .thenCompose(_ -> finishDrops()))
+        .orElseGet(Futures::completedVoid);
+  }
+
+  public CompletableFuture<TableList> listTables() {
+    return store.read(
+        () ->
+            TableList.newBuilder()
+                .addAllSchemas(state.getTables().stream().map(TableRecord::getSchema).toList())
+                .build());
+  }
+
+  public CompletableFuture<TableSchema> describeTable(TableRequest request) {
+    return store.read(
+        () ->
+            request.getTableName().equals(MetadataRegion.SCHEMA.getName())
+                ? MetadataRegion.SCHEMA
+                : state.getTable(request.getTableName()).getSchema());
+  }
+
+  private <T> CompletableFuture<T> awaitVisible(T result) {
+    return monitor.awaitMapPropagated().thenApply(_ -> result);
+  }
+
+  private CompletableFuture<TableSchema> awaitServing(TableSchema schema) {
+    return EffectTracker.reportFailureAsUnknown(
+            monitor
+                .awaitMapPropagated()
+                .thenCompose(_ -> regionAdmin.awaitTableServing(schema.getTableId())))
+        .thenApply(_ -> schema);
+  }
+
+  private CompletableFuture<TableSchema> commitAlteration(
+      TableRecord table, AlterTableRequest request) {
+    TableSchema current = table.getSchema();
+    if (request.getRequestId() != 0
+        && table.getAlterRequestIdsList().contains(request.getRequestId())) {
+      return completedFuture(current);
+    }
+    TableSchema next = SchemaRules.alterSchema(current, request, clock::getSynchronizedTimes);
+    Function<MetadataEdit, TableSchema> change = edit -> changeTable(request, edit);
+    boolean suspendsReads = ReadSuspender.canRelaxRule(current, next);
+    if (request.getIsPurge() || !DestructiveChanges.canDestroyCells(current, next)) {
+      return suspendsReads
+          ? undoSnapshots.commitWithSuspendedReads(current.getTableId(), change)
+          : store.transact(change);
+    }
+    PendingSchemaChange drop =
+        PendingSchemaChange.newBuilder()
+            .addAllFamilyIds(DestructiveChanges.listDroppedFamilyIds(current, next))
+            .setSuspendsReads(suspendsReads)
+            .build();
+    return undoSnapshots.commitWithSnapshot(current.getTableId(), drop, change);
+  }
+
+  private TableSchema changeTable(AlterTableRequest request, MetadataEdit edit) {
+    TableRecord table = state.getTable(request.getTableName());
+    List<Long> requestIds = table.getAlterRequestIdsList();
+    TableSchema schema =
+        versions.randomizeVersion(
+            table.getSchema(),
+            SchemaRules.alterSchema(table.getSchema(), request, clock::getSynchronizedTimes));
+    edit.putRow(
+        MetadataRows.of(
+            table.toBuilder()
+                .setSchema(schema)
+                .clearAlterRequestIds()
+                .addAllAlterRequestIds(
+                    requestIds.subList(
+                        requestIds.size() < RETAINED_ALTER_REQUEST_IDS ? 0 : 1, requestIds.size()))
+                .addAlterRequestIds(request.getRequestId())
+                .build()));
+    return schema;
+  }
+
+  /**
+   * Returns nothing if the table is dropped already, or is not the one on which the right was
+   * checked.
+   */
+  private Optional<String> findNameToDrop(DropTableRequest request) {
+    return Optional.of(request.getTableId())
+        .filter(state::hasTable)
+        .map(tableId -> state.getTableById(tableId).getSchema().getName())
+        .filter(name -> request.getTableName().isEmpty() || request.getTableName().equals(name));
+  }
+
+  private CompletableFuture<Void> commitDrop(DropTableRequest request) {
+    if (findNameToDrop(request).isEmpty()) {
+      return store.probe();
+    }
+    long tableId = request.getTableId();
+    Function<MetadataEdit, TableRecord> removal = edit -> removeTable(tableId, edit);
+    CompletableFuture<TableRecord> commit =
+        request.getIsPurge()
+            ? store.transact(removal)
+            : undoSnapshots.commitWithSnapshot(
+                tableId, PendingSchemaChange.newBuilder().setIsWholeTable(true).build(), removal);
+    return commit.thenAccept(_ -> {});
+  }
+
+  private TableRecord removeTable(long tableId, MetadataEdit edit) {
+    TableRecord table = state.getTableById(tableId);
+    edit.removeRow(MetadataRows.of(table));
+    DroppedCreations.recordDrop(state, table.getCreateRequestId(), edit);
+    removeSomeRegions(tableId, edit);
+    return table;
+  }
+
+  /** A transaction on all regions of a large table would stall the loop and overflow a write. */
+  private void removeSomeRegions(long tableId, MetadataEdit edit) {
+    int removalCount = 0;
+    for (RegionRecord record : state.getTableRegions(tableId)) {
+      if (removalCount >= MAX_REMOVAL_COUNT) {
+        return;
+      }
+      edit.removeRow(MetadataRows.of(record));
+      removalCount += 1 + record.getFilesCount();
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package io.regionstore.region.core;
+
+import io.regionstore.metadata.ClusterView;
+import io.regionstore.protocol.ClusterTimes;
+import io.regionstore.protocol.RetentionRule;
+import io.regionstore.protocol.TableSchema;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Assigns cell timestamps. They never go backwards for a key, whoever owned it before. Each table
+ * has its own sequence, so one that is ahead affects no other table.
+ */
+public final class TimestampSource {
+  /** A timestamp that is behind shortens its cell's lifetime, by at most 1% with this ratio. */
+  private static final int MIN_AGE_TO_LAG_RATIO = 100;
+
+  /** The next millisecond after this is still a valid timestamp. */
+  private static final long MAX_LAST_TIMESTAMP_MICROS = Long.MAX_VALUE - 1001;
+
+  private static final class Sequence {
+    long lastTimestampMicros;
+
+    /** The clock at the last assignment, rounded down to the table's granularity. */
+    long lastClockMicros;
+  }
+
+  private final ClusterView cluster;
+  private final Map<Long, Sequence> sequencesByTableId = new HashMap<>();
+
+  public TimestampSource(ClusterView cluster) {
+    this.cluster = cluster;
+  }
+
+  /**
+   * Returns a timestamp that is rounded down to the granularity of {@code schema}. Throws {@code
+   * UNAVAILABLE} while cluster time may be so far behind that the cell would expire early.
+   */
+  public long assignTimestampMicros(TableSchema schema) {
+    long lagMicros = cluster.getMaxTimeLagMicros();
+    if (exceedsLagLimit(schema, lagMicros)) {
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE,
+          "table '%s' has an age limit, so no timestamp is assigned until the hosts confirm cluster time: start the processes that are down or declare them lost; if none is, %s"
+              .formatted(schema.getName(), ClusterTimes.CONFIRMATION_ADVICE));
+    }
+    Sequence sequence = getSequence(schema.getTableId());
+    long lastMicros = sequence.lastTimestampMicros;
+    if (lastMicros > MAX_LAST_TIMESTAMP_MICROS) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          "table '%s' has no timestamp left to assign after timestamp=%d: use explicit timestamps"
+              .formatted(schema.getName(), lastMicros));
+    }
+    // An unconfirmed step back would make the cell expire early once the clocks are corrected.
+    ClusterTimes times = cluster.getClusterTimes();
+    long nowMicros =
+        exceedsLagLimit(schema, times.latestMicros() - times.trustedMicros())
+            ? times.latestMicros()
+            : times.trustedMicros();
+    long clockMicros = nowMicros - getExcessMicros(schema, nowMicros);
+    // Writes in different milliseconds are different versions, also while the sequence is ahead.
+    long incrementMicros =
+        schema.getHasMillisecondTimestamps() && clockMicros != sequence.lastClockMicros
+            ? 1000 - getExcessMicros(schema, lastMicros)
+            : 1;
+    sequence.lastClockMicros = clockMicros;
+    sequence.lastTimestampMicros = Math.max(lastMicros + incrementMicros, nowMicros);
+    return sequence.lastTimestampMicros - getExcessMicros(schema, sequence.lastTimestampMicros);
+  }
+
+  /**
+   * Returns the part of {@code timestampMicros} that the granularity of {@code schema} excludes.
+   */
+  public static long getExcessMicros(TableSchema schema, long timestampMicros) {
+    return schema.getHasMillisecondTimestamps() ? timestampMicros % 1000 : 0;
+  }
+
+  public long getLastTimestampMicros(long tableId) {
+    return getSequence(tableId).lastTimestampMicros;
+  }
+
+  public boolean isLastTimestamp(TableSchema schema, long timestampMicros) {
+    long lastMicros = getLastTimestampMicros(schema.getTableId());
+    return timestampMicros == lastMicros - getExcessMicros(schema, lastMicros);
+  }
+
+  /** Takes note of a timestamp that an earlier owner assigned. */
+  public void advanceTo(long tableId, long timestampMicros) {
+    Sequence sequence = getSequence(tableId);
+    sequence.lastTimestampMicros = Math.max(sequence.lastTimestampMicros, timestampMicros);
+  }
+
+  public void forgetTables(Predicate<Long> isDropped) {
+    sequencesByTableId.keySet().removeIf(isDropped);
+  }
+
+  private Sequence getSequence(long tableId) {
+    return sequencesByTableId.computeIfAbsent(tableId, _ -> new Sequence());
+  }
+
+  private static boolean exceedsLagLimit(TableSchema schema, long lagMicros) {
+    return lagMicros > 0
+        && schema.getFamiliesList().stream()
+            .anyMatch(family -> exceedsLagLimit(family.getRetention(), lagMicros));
+  }
+
+  private static boolean exceedsLagLimit(RetentionRule rule, long lagMicros) {
+    return rule.hasMaxAgeMicros()
+        ? lagMicros > Long.divideUnsigned(rule.getMaxAgeMicros(), MIN_AGE_TO_LAG_RATIO)
+        : Stream.concat(
+                rule.getAnyOf().getRulesList().stream(), rule.getAllOf().getRulesList().stream())
+            .anyMatch(operand -> exceedsLagLimit(operand, lagMicros));
+  }
+}

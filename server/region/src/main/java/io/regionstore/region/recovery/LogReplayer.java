@@ -1,0 +1,137 @@
+package io.regionstore.region.recovery;
+
+import io.regionstore.log.LogService;
+import io.regionstore.metadata.RecordTransitions;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.RegionRecord;
+import io.regionstore.region.commit.JobCommitter;
+import io.regionstore.region.core.HostContext;
+import io.regionstore.region.core.LargeEntryReservation;
+import io.regionstore.region.core.Region;
+import io.regionstore.region.core.ReplayBudget;
+import io.regionstore.region.maintenance.Flusher;
+import io.regionstore.runtime.Futures;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * Rebuilds the unflushed rows of regions from their earlier owners' logs. Entries are selected by
+ * key, so a daughter recovers its parent's rows like any others.
+ */
+public final class LogReplayer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogReplayer.class);
+
+  private static final Comparator<Region> REGION_ORDER =
+      Comparator.comparingLong(Region::getTableId)
+          .thenComparing(region -> region.getRange().start(), KeyRange.KEY_ORDER);
+
+  private final HostContext host;
+  private final LogService logService;
+  private final Flusher flusher;
+  private final JobCommitter jobCommitter;
+  private final ReplayBudget budget;
+
+  public LogReplayer(
+      HostContext host, LogService logService, Flusher flusher, JobCommitter jobCommitter) {
+    this.host = host;
+    this.logService = logService;
+    this.flusher = flusher;
+    this.jobCommitter = jobCommitter;
+    budget = new ReplayBudget(host);
+  }
+
+  /**
+   * Gives each region its recovered rows. Repeats after any failure while the host runs.
+   *
+   * @param claims completes when each region has this host's redo point or is no longer owned. The
+   *     replay runs meanwhile, since the earlier redo points do not depend on it
+   */
+  public CompletableFuture<Void> replayLogs(List<Region> regions, CompletableFuture<?> claims) {
+    var regionsByLogIds = new LinkedHashMap<List<Long>, List<Region>>();
+    for (Region region : regions.stream().sorted(REGION_ORDER).toList()) {
+      host.timestamps().advanceTo(region.getTableId(), region.getRecord().getMaxTimestampMicros());
+      regionsByLogIds
+          .computeIfAbsent(listEarlierLogIds(region), _ -> new ArrayList<>())
+          .add(region);
+    }
+    return Futures.awaitAll(
+        regionsByLogIds.entrySet().stream()
+            .map(group -> recoverRegions(group.getValue(), group.getKey(), claims))
+            .toList());
+  }
+
+  private CompletableFuture<Void> recoverRegions(
+      List<Region> regions, List<Long> logIds, CompletableFuture<?> claims) {
+    var hasSpillFailed = new AtomicBoolean();
+    LargeEntryReservation largeEntries = budget.createLargeEntryReservation();
+    return Futures.retry(
+        host.environment(),
+        failure -> {
+          LOGGER
+              .atLevel(largeEntries.isRefused() ? Level.INFO : Level.WARN)
+              .log(
+                  "Cannot replay logIds={} for {} regions, such as {}: {}",
+                  logIds,
+                  regions.size(),
+                  regions.getFirst(),
+                  Futures.unwrap(failure).toString());
+          return host.isRunning();
+        },
+        () ->
+            attemptRecovery(
+                regions.stream().filter(LogReplayer::needsReplay).toList(),
+                logIds,
+                claims,
+                largeEntries,
+                hasSpillFailed));
+  }
+
+  private CompletableFuture<Void> attemptRecovery(
+      List<Region> regions,
+      List<Long> logIds,
+      CompletableFuture<?> claims,
+      LargeEntryReservation largeEntries,
+      AtomicBoolean hasSpillFailed) {
+    if (regions.isEmpty()) {
+      return Futures.completedVoid();
+    }
+    var spilledFiles = new SpilledFiles(host, flusher, jobCommitter, regions);
+    var recovery =
+        new ReplayAttempt(
+            host, logService, budget, largeEntries, spilledFiles, regions, hasSpillFailed.get());
+    return CompletableFuture.allOf(
+            budget.runReplay(largeEntries, () -> recovery.replayLogs(logIds)), claims)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                hasSpillFailed.compareAndSet(
+                    false, spilledFiles.hasSpilled() && !largeEntries.isRefused());
+                recovery.discardRows();
+              }
+            })
+        .thenCompose(_ -> recovery.installRows());
+  }
+
+  private static boolean needsReplay(Region region) {
+    return region.isOwned() && countEarlierLogs(region.getRecord()) > 0;
+  }
+
+  private static List<Long> listEarlierLogIds(Region region) {
+    var logIds = new ArrayList<Long>();
+    for (int index = 0; index < countEarlierLogs(region.getRecord()); index++) {
+      logIds.add(region.getRecord().getRedoPoints(index).getLogId());
+    }
+    return logIds;
+  }
+
+  private static int countEarlierLogs(RegionRecord record) {
+    return record.getRedoPointsCount() - (RecordTransitions.isOpenedByOwner(record) ? 1 : 0);
+  }
+}

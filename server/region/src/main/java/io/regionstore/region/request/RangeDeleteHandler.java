@@ -1,0 +1,225 @@
+package io.regionstore.region.request;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import io.regionstore.metadata.RangeTombstones;
+import io.regionstore.metadata.RecordTransitions;
+import io.regionstore.protocol.DeleteRangeRequest;
+import io.regionstore.protocol.DeleteRangeResponse;
+import io.regionstore.protocol.FileReferences;
+import io.regionstore.protocol.GrowthRestriction;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.Limits;
+import io.regionstore.protocol.RangeTombstone;
+import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.Rejection;
+import io.regionstore.protocol.TableSchema;
+import io.regionstore.region.commit.CommitQueue;
+import io.regionstore.region.core.HostContext;
+import io.regionstore.region.core.OverloadCause;
+import io.regionstore.region.core.Region;
+import io.regionstore.region.core.Rejections;
+import io.regionstore.region.maintenance.Flusher;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Failpoint;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes a key range of one region, at a cost that does not depend on its rows.
+ *
+ * <ol>
+ *   <li>Lock the range, so that it rejects writes. Reads, and writes of other keys, continue.
+ *   <li>Flush the region if a memtable has a row in the range. No replay restores one afterwards.
+ *   <li>Commit point: one CAS adds a {@link RangeTombstone} that masks all present files. The range
+ *       also rejects reads until the outcome is definite.
+ *   <li>Unlock the range.
+ * </ol>
+ *
+ * <p>A crash before the commit point deletes nothing. A split, merge or move that commits first
+ * fails the attempt, and one that commits later inherits the tombstone. See
+ * journal/range-delete.md.
+ */
+public final class RangeDeleteHandler {
+  /** Bounds the commits that a split or flush waits behind. */
+  private static final int MAX_RUNNING_COUNT = 16;
+
+  /** Bounds the region record. {@code ErasurePolicy} starts rewrites well below it. */
+  private static final int MAX_TOMBSTONE_BYTES = 512 << 10;
+
+  private final HostContext host;
+  private final RequestRouter router;
+  private final Flusher flusher;
+  private final CommitQueue commitQueue;
+  private int runningCount;
+
+  public RangeDeleteHandler(
+      HostContext host, RequestRouter router, Flusher flusher, CommitQueue commitQueue) {
+    this.host = host;
+    this.router = router;
+    this.flusher = flusher;
+    this.commitQueue = commitQueue;
+  }
+
+  public CompletableFuture<DeleteRangeResponse> deleteRange(DeleteRangeRequest request) {
+    validateRequest(request);
+    byte[] startKey = request.getStartKey().toByteArray();
+    RequestRouter.Routes routes =
+        router.getRoutes(request.getTableId(), request.getSchemaVersion());
+    Region region = routes.findServingRegion(startKey, false);
+    if (region == null) {
+      Rejection rejection = routes.createRejection(startKey, false);
+      return router.rejectRequest(createRejection(rejection), List.of(rejection));
+    }
+    if (host.hasRestriction(GrowthRestriction.NO_FLUSHES)) {
+      return completedFuture(
+          createRejection(Rejections.createOverloaded(OverloadCause.METADATA_SIZE)));
+    }
+    if (runningCount == MAX_RUNNING_COUNT) {
+      return completedFuture(
+          createRejection(
+              Rejections.createOverloaded(runningCount + " range deletes are in progress")));
+    }
+    runningCount++;
+    // The probe keeps the range unlocked unless the master responds.
+    return commitQueue
+        .probe()
+        .thenCompose(_ -> runLocked(region, request))
+        .whenComplete((_, _) -> runningCount--);
+  }
+
+  private static void validateRequest(DeleteRangeRequest request) {
+    Limits.checkLength("start key", request.getStartKey().size(), Limits.MAX_KEY_BYTES + 1);
+    Limits.checkLength("end key", request.getEndKey().size(), Limits.MAX_KEY_BYTES + 1);
+    if (getRange(request).isEmpty()) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT, "the key range " + getRange(request) + " is empty");
+    }
+  }
+
+  private CompletableFuture<DeleteRangeResponse> runLocked(
+      Region region, DeleteRangeRequest request) {
+    KeyRange range = getRange(request).intersect(region.getRange());
+    region.getRangeLocks().lockWrites(range);
+    return Futures.invoke(() -> flushRows(region, range))
+        .thenCompose(_ -> estimateMaskedBytes(region.getRecord(), range))
+        .thenApply(
+            sizeBytes ->
+                RangeTombstone.newBuilder()
+                    .setStartKey(range.start())
+                    .setEndKey(range.end())
+                    .setClientId(request.getClientId())
+                    .setOperationTimeNanos(request.getOperationTimeNanos())
+                    .setSizeEstimateBytes(sizeBytes)
+                    .build())
+        .thenCompose(
+            tombstone -> commitQueue.runExclusively(() -> commitOnce(region, request, tombstone)))
+        .whenComplete((_, _) -> region.getRangeLocks().unlockWrites(range));
+  }
+
+  /** A running flush may already have the rows, so concurrent range deletes share flushes. */
+  private CompletableFuture<Void> flushRows(Region region, KeyRange range) {
+    if (!region.isOwned()
+        || region.getMemtables().stream().noneMatch(memtable -> memtable.hasRowIn(range))) {
+      return Futures.completedVoid();
+    }
+    return region.getLastFlush().isRunning()
+        ? region.getLastFlush().awaitEnd().thenCompose(_ -> flushRows(region, range))
+        : flusher.flushRegions(() -> List.of(region));
+  }
+
+  private CompletableFuture<Long> estimateMaskedBytes(RegionRecord record, KeyRange range) {
+    return host.engine()
+        .narrowReferences(record.getFilesList(), range, host.cluster().getClusterTimeMicros())
+        .thenApply(FileReferences::sumSizes);
+  }
+
+  /** Runs while no other commit is in flight, so the record shows every earlier attempt. */
+  private CompletableFuture<DeleteRangeResponse> commitOnce(
+      Region region, DeleteRangeRequest request, RangeTombstone tombstone) {
+    if (!region.isServing() || isBeingDropped(region)) {
+      return completedFuture(createRejection(Rejections.OFFLINE));
+    }
+    RegionRecord record = region.getRecord();
+    for (RangeTombstone earlier : record.getRangeTombstonesList()) {
+      if (earlier.getClientId() == request.getClientId()
+          && earlier.getOperationTimeNanos() == request.getOperationTimeNanos()) {
+        return completedFuture(createSuccess(request, earlier));
+      }
+    }
+    Rejection rejection = checkAdmission(record, request);
+    if (rejection != null) {
+      return completedFuture(createRejection(rejection));
+    }
+    host.environment().reachFailpoint(Failpoint.RANGE_DELETE_FLUSHED);
+    RegionRecord replacement =
+        RangeTombstones.discardObsolete(
+            RecordTransitions.deleteRange(record, tombstone), host.getMinOperationTimeNanos());
+    region.getRangeLocks().lockReads(KeyRange.of(tombstone));
+    return commitQueue
+        .commit(List.of(region), List.of(replacement))
+        .thenApply(
+            outcome ->
+                switch (outcome) {
+                  case CommitQueue.Committed(var records) -> {
+                    region.setRecord(records.getFirst());
+                    host.environment().reachFailpoint(Failpoint.RANGE_DELETE_COMMITTED);
+                    if (isBeingDropped(region)) {
+                      throw new StoreException(
+                          ErrorCode.OUTCOME_UNKNOWN, "the table is being dropped");
+                    }
+                    yield createSuccess(request, tombstone);
+                  }
+                  case CommitQueue.Superseded _ -> createRejection(Rejections.OFFLINE);
+                  case CommitQueue.Lost _ ->
+                      throw new StoreException(
+                          ErrorCode.OUTCOME_UNKNOWN, region + " was lost during a range delete");
+                })
+        .whenComplete((_, _) -> region.getRangeLocks().unlockReads());
+  }
+
+  /** The undo snapshot of a drop may lack a tombstone that is committed meanwhile. */
+  private boolean isBeingDropped(Region region) {
+    TableSchema schema = host.cluster().findSchema(region.getTableId());
+    return schema == null || schema.getPendingSchemaChange().getIsWholeTable();
+  }
+
+  private @Nullable Rejection checkAdmission(RegionRecord record, DeleteRangeRequest request) {
+    long discardedTimeNanos = record.getDiscardedRangeDeleteTimeNanos();
+    if (request.getOperationTimeNanos() <= discardedTimeNanos
+        || request.getOperationTimeNanos() > host.getMaxOperationTimeNanos(discardedTimeNanos)) {
+      return Rejections.createStaleOperationId(discardedTimeNanos);
+    }
+    if (RangeTombstones.sumEncodedSizes(record.getRangeTombstonesList()) > MAX_TOMBSTONE_BYTES
+        && RangeTombstones.sumEncodedSizes(RangeTombstones.listMasking(record))
+            > MAX_TOMBSTONE_BYTES) {
+      return Rejections.createOverloaded(
+          "regionId=%d has %d range tombstones that await compaction"
+              .formatted(record.getRegionId(), record.getRangeTombstonesCount()));
+    }
+    return null;
+  }
+
+  private DeleteRangeResponse createSuccess(DeleteRangeRequest request, RangeTombstone tombstone) {
+    boolean isComplete = tombstone.getEndKey().equals(request.getEndKey());
+    return createResponse()
+        .setResumeKey(isComplete ? ByteString.EMPTY : tombstone.getEndKey())
+        .build();
+  }
+
+  private DeleteRangeResponse createRejection(Rejection rejection) {
+    return createResponse().setRejection(rejection).build();
+  }
+
+  private DeleteRangeResponse.Builder createResponse() {
+    return DeleteRangeResponse.newBuilder().setUptimeMicros(host.cluster().getUptimeMicros());
+  }
+
+  private static KeyRange getRange(DeleteRangeRequest request) {
+    return new KeyRange(request.getStartKey(), request.getEndKey());
+  }
+}

@@ -1,0 +1,5 @@
+/** Routes, schedules and executes clients' reads and writes. */
+@NullMarked
+package io.regionstore.region.request;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,30 @@
+package io.regionstore.faulttest.simulation.clock;
+
+import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.faulttest.simulation.ScriptedCluster;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** An undo snapshot that is taken while cluster time is ahead. */
+class UndoClockStepTest {
+  private final ScriptedCluster script =
+      new ScriptedCluster(1, ScriptedCluster.defineTable(), Map.of("master.undo-period", "60s"));
+
+  @Test
+  void snapshotExpiresAfterUndoPeriodWhenClusterTimeStepsBack() {
+    script.cluster.getNodes().forEach(node -> node.setClockOffset(Duration.ofDays(1)));
+    script.simulation.runFor(Duration.ofSeconds(10));
+    script.await(script.admin.dropTable(TABLE));
+    script.simulation.runFor(Duration.ofSeconds(5));
+
+    script.cluster.getNodes().forEach(node -> node.setClockOffset(Duration.ZERO));
+
+    script.simulation.runFor(Duration.ofSeconds(50));
+    assertThat(script.await(script.admin.listSnapshots())).hasSize(1);
+    script.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(script.await(script.admin.listSnapshots())).isEmpty();
+  }
+}

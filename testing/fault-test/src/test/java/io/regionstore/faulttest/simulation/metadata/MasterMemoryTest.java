@@ -1,0 +1,192 @@
+package io.regionstore.faulttest.simulation.metadata;
+
+import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
+import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
+import static io.regionstore.faulttest.simulation.ScriptedCluster.defineTable;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.client.BackupOptions;
+import io.regionstore.client.SnapshotInfo;
+import io.regionstore.client.TableDefinition;
+import io.regionstore.faulttest.simulation.Node;
+import io.regionstore.faulttest.simulation.ScriptedCluster;
+import io.regionstore.master.term.MasterSettings;
+import io.regionstore.runtime.Futures;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An empty region counts for about 1.2 KB of 40% of the heap, and a small snapshot for 100 KiB. */
+class MasterMemoryTest {
+  private static final String HEAP_ERROR = "bytes of the master's heap";
+
+  @TempDir Path directory;
+
+  @Test
+  void rejectsCreationCloneUndropAndRestoreUntilHeapIsFree() {
+    ScriptedCluster script = startCluster("master.max-heap-size", "30MiB");
+    script.await(createTable(script, "dropped", 4_000));
+    script.await(script.admin.createSnapshot("dropped", "saved"));
+    script.await(script.admin.createBackup("dropped", directory, BackupOptions.DEFAULT));
+    script.await(script.admin.dropTable("dropped"));
+    script.await(createTable(script, "large", 8_000));
+
+    script.assertRejected(createTable(script, "new", 4_000), HEAP_ERROR);
+    script.assertRejected(script.admin.cloneSnapshot("saved", "new"), HEAP_ERROR);
+    script.assertRejected(script.admin.undropTable("dropped"), HEAP_ERROR);
+    script.assertRejected(
+        script.admin.restoreBackup(directory, "new", BackupOptions.DEFAULT), HEAP_ERROR);
+
+    script.await(script.admin.dropTable("large"));
+    script.await(script.admin.undropTable("dropped"));
+    assertThat(script.await(script.admin.listRegions("dropped"))).hasSize(4_000);
+  }
+
+  @Test
+  void countsUnwrittenRegionsOfConcurrentClones() {
+    ScriptedCluster script = startCluster("master.max-heap-size", "46MiB");
+    script.await(createTable(script, "source", 6_000));
+    script.await(script.admin.createSnapshot("source", "saved"));
+
+    List<CompletableFuture<?>> clones =
+        List.of(script.admin.cloneSnapshot("saved", "a"), script.admin.cloneSnapshot("saved", "b"));
+    clones.forEach(clone -> script.await(Futures.awaitEnd(clone)));
+
+    assertThat(clones).filteredOn(CompletableFuture::isCompletedExceptionally).hasSize(1);
+  }
+
+  @Test
+  void backsUpAndRestoresWithoutEvictionWhileUndoSnapshotsFillQuota() {
+    ScriptedCluster script = fillQuotaWithUndoSnapshots();
+
+    backUpAndRestore(script);
+
+    assertThat(listSnapshotNames(script)).containsExactlyElementsOf(listUndoNames(1, 10));
+  }
+
+  @Test
+  void evictsOnlyOldestUndoSnapshotForRequestedSnapshot() {
+    ScriptedCluster script = fillQuotaWithUndoSnapshots();
+
+    script.await(script.admin.createSnapshot(TABLE, "saved"));
+
+    assertThat(listSnapshotNames(script))
+        .hasSize(10)
+        .contains("saved")
+        .containsAll(listUndoNames(2, 10));
+  }
+
+  @Test
+  void backsUpAndRestoresWhileRequestedSnapshotsFillQuota() {
+    ScriptedCluster script = startCluster("master.snapshot-memory", "1MiB");
+    for (int index = 0; index < 10; index++) {
+      script.await(script.admin.createSnapshot(TABLE, "saved-" + index));
+    }
+    script.assertRejected(script.admin.createSnapshot(TABLE, "excess"), "would exceed its limit");
+
+    backUpAndRestore(script);
+  }
+
+  /** The tables take about 65% of the heap. */
+  @Test
+  void backsUpAndSnapshotsUnflushedRowsAboveFlushLimit() {
+    ScriptedCluster script = startCluster("master.max-heap-size", "30MiB");
+    script.await(createTable(script, "large", 4_000));
+    script.put("key", "in backup");
+    script.await(
+        script.createClient().getAsyncTable("large").put("key", FAMILY, "q", "in snapshot"));
+    restartMasters(script, "7500KiB");
+    assertThat(script.await(script.admin.checkCluster()).violations())
+        .singleElement()
+        .asString()
+        .contains("flushes");
+
+    script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
+    script.await(script.admin.createSnapshot("large", "saved"));
+
+    restartMasters(script, "30MiB");
+    script.await(script.admin.restoreBackup(directory, "restored", BackupOptions.DEFAULT));
+    script.await(script.admin.cloneSnapshot("saved", "clone"));
+    assertThat(script.scanValues("restored")).containsExactly("in backup");
+    assertThat(script.scanValues("clone")).containsExactly("in snapshot");
+  }
+
+  /** The table takes about 72% of the heap, and its snapshot would take 23%. */
+  @Test
+  void rejectsSnapshotThatDoesNotFitBesideTables() {
+    ScriptedCluster script = startCluster("master.max-heap-size", "30MiB");
+    script.await(createTable(script, "large", 4_000));
+    restartMasters(script, "7000KiB");
+
+    script.assertRejected(script.admin.createSnapshot("large", "saved"), HEAP_ERROR);
+  }
+
+  private static void restartMasters(ScriptedCluster script, String heapSize) {
+    for (Node master : script.cluster.getNodes(Node.Role.MASTER)) {
+      master.getProcess().kill();
+      master.overrideSetting(MasterSettings.MAX_HEAP_SIZE, heapSize);
+      master.start();
+    }
+    script.simulation.runFor(Duration.ofSeconds(5));
+  }
+
+  private void backUpAndRestore(ScriptedCluster script) {
+    script.put("key", "value");
+    script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
+    script.await(script.admin.restoreBackup(directory, "restored", BackupOptions.DEFAULT));
+    assertThat(script.scanValues("restored")).containsExactly("value");
+  }
+
+  private static ScriptedCluster fillQuotaWithUndoSnapshots() {
+    ScriptedCluster script = startCluster("master.snapshot-memory", "1MiB");
+    for (int index = 0; index < 10; index++) {
+      script.await(createTable(script, "dropped", 1));
+      script.await(script.admin.dropTable("dropped"));
+    }
+    return script;
+  }
+
+  private static List<String> listUndoNames(int firstId, int lastId) {
+    return IntStream.rangeClosed(firstId, lastId).mapToObj(id -> "undo-" + id).toList();
+  }
+
+  /** Lists the snapshots after the next eviction. */
+  private static List<String> listSnapshotNames(ScriptedCluster script) {
+    script.simulation.runFor(Duration.ofSeconds(1));
+    return script.await(script.admin.listSnapshots()).stream().map(SnapshotInfo::name).toList();
+  }
+
+  private static ScriptedCluster startCluster(String settingKey, String value) {
+    return new ScriptedCluster(
+        1,
+        defineTable(),
+        Map.of(
+            settingKey,
+            value,
+            "region.flush-size",
+            "16MiB",
+            "region.log-max-size",
+            "64MiB",
+            "log.segment-size",
+            "8MiB",
+            "storage.block-size",
+            "16KiB",
+            "storage.max-file-size",
+            "1GiB"));
+  }
+
+  private static CompletableFuture<?> createTable(
+      ScriptedCluster script, String name, int regionCount) {
+    return script.admin.createTable(
+        TableDefinition.create(name).withFamily(FAMILY),
+        IntStream.range(1, regionCount)
+            .mapToObj(index -> "%06d".formatted(index).getBytes(UTF_8))
+            .toList());
+  }
+}

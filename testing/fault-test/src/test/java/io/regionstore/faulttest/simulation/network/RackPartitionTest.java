@@ -1,0 +1,306 @@
+package io.regionstore.faulttest.simulation.network;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.regionstore.faulttest.simulation.Node;
+import io.regionstore.faulttest.simulation.ScriptedCluster;
+import io.regionstore.faulttest.simulation.SimulatedCluster;
+import io.regionstore.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The link between two racks fails, while the coordinators and clients reach both. */
+class RackPartitionTest {
+  /** If the masters miss two file servers, they reach as many as the second rack, but others. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void keepsServingIfNoTargetReachesLog(int missedByMasterCount) {
+    ScriptedCluster script = startCluster();
+    SimulatedCluster cluster = script.cluster;
+    List<Node> servers = cluster.getNodes(Node.Role.REGION_SERVER);
+    Node source = servers.getFirst();
+    // These join last, so that the log of the source has two replicas in the first rack.
+    cluster.addNode(Node.Role.FILE_SERVER);
+    cluster.addNode(Node.Role.FILE_SERVER);
+    script.simulation.runFor(Duration.ofSeconds(20));
+    List<Node> fileServers = cluster.getNodes(Node.Role.FILE_SERVER);
+    var secondRack = new ArrayList<>(servers.subList(1, 3));
+    secondRack.addAll(fileServers.subList(2, 5));
+
+    for (Node node : List.of(source, fileServers.get(0), fileServers.get(1))) {
+      script.partitionNode(node, secondRack);
+    }
+    for (Node master : cluster.getNodes(Node.Role.MASTER)) {
+      script.partitionNode(master, fileServers.subList(3, 3 + missedByMasterCount));
+    }
+    script.simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(script.findOwner("a")).isEqualTo(source);
+    assertThat(script.get("a")).contains("value");
+    script.put("a", "new value");
+  }
+
+  /** The region servers reach each other. A move would flush to the first rack's file servers. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void defersDrainUntilTargetReachesFlushedFiles(boolean restartsTarget) {
+    ScriptedCluster script = startCluster();
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    Node source = servers.getFirst();
+    addFileServers(script);
+    List<Node> fileServers = script.cluster.getNodes(Node.Role.FILE_SERVER);
+    for (Node fileServer : fileServers.subList(0, 2)) {
+      script.partitionNode(fileServer, servers.subList(1, 3));
+      script.partitionNode(fileServer, fileServers.subList(2, 6));
+    }
+    script.partitionNode(source, fileServers.subList(2, 6));
+    script.simulation.runFor(Duration.ofSeconds(30));
+    if (restartsTarget) {
+      servers.getLast().getProcess().kill();
+      servers.getLast().start();
+    }
+    script.simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(script.findOwner("a")).isEqualTo(source);
+    assertThat(script.get("a")).contains("value");
+
+    // Each target still misses one of the two file servers that the source reaches.
+    script.simulation.getNetwork().healAll();
+    script.partitionNode(source, fileServers.subList(2, 6));
+    servers.subList(1, 3).forEach(it -> script.partitionNode(it, fileServers.subList(1, 3)));
+    script.simulation.runFor(Duration.ofSeconds(90));
+
+    assertThat(script.findOwner("a")).isNotEqualTo(source);
+    assertThat(script.get("a")).contains("value");
+  }
+
+  @Test
+  void drainsToTargetsThatReachOneOfThreeReplicas() {
+    ScriptedCluster script = startCluster();
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    addFileServers(script);
+    List<Node> fileServers = script.cluster.getNodes(Node.Role.FILE_SERVER);
+
+    script.partitionNode(servers.getFirst(), fileServers.subList(3, 6));
+    servers.subList(1, 3).forEach(it -> script.partitionNode(it, fileServers.subList(0, 2)));
+    script.simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(script.findOwner("a")).isNotEqualTo(servers.getFirst());
+    assertThat(script.get("a")).contains("value");
+  }
+
+  @Test
+  void drainsToTargetsThatAlsoMissStoppedFileServers() {
+    ScriptedCluster script = startCluster();
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    addFileServers(script);
+    addFileServers(script);
+    List<Node> fileServers = script.cluster.getNodes(Node.Role.FILE_SERVER);
+
+    fileServers.subList(10, 12).forEach(it -> it.getProcess().kill());
+    script.partitionNode(servers.getFirst(), fileServers.subList(3, 6));
+    servers.subList(1, 3).forEach(it -> script.partitionNode(it, fileServers.subList(0, 1)));
+    script.simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(script.findOwner("a")).isNotEqualTo(servers.getFirst());
+    assertThat(script.get("a")).contains("value");
+  }
+
+  @Test
+  void defersDrainIfOnlySourceMayReachLastReplica() {
+    ScriptedCluster script = startCluster();
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    addFileServers(script);
+    addFileServers(script);
+    List<Node> fileServers = script.cluster.getNodes(Node.Role.FILE_SERVER);
+
+    script.partitionNode(fileServers.get(9), script.cluster.getNodes(Node.Role.MASTER));
+    script.partitionNode(fileServers.get(9), servers.subList(1, 3));
+    fileServers.subList(10, 12).forEach(it -> it.getProcess().kill());
+    script.partitionNode(servers.getFirst(), fileServers.subList(3, 6));
+    script.simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(script.findOwner("a")).isEqualTo(servers.getFirst());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "1, true", "2, true"})
+  void keepsMasterIfStandbySharesPartition(int partitionedServerCount, boolean restartsStandby) {
+    ScriptedCluster script = startCluster();
+    SimulatedCluster cluster = script.cluster;
+    List<Node> servers = cluster.getNodes(Node.Role.REGION_SERVER);
+    Node master = cluster.getActiveMaster();
+    Node owner = servers.getFirst();
+    List<Node> oldFileServers = addFileServers(script);
+    var partitionedNodes = new ArrayList<>(cluster.getNodes(Node.Role.MASTER));
+    partitionedNodes.addAll(servers.subList(1, partitionedServerCount));
+
+    // One replica at a time, the logs of these processes move to the new file servers.
+    for (Node fileServer : oldFileServers) {
+      script.partitionNode(fileServer, partitionedNodes);
+      script.simulation.runFor(Duration.ofSeconds(5));
+    }
+    owner.getProcess().kill();
+    script.simulation.runFor(Duration.ofSeconds(45));
+    for (Node node : cluster.getNodes(Node.Role.MASTER)) {
+      if (restartsStandby && !node.equals(master)) {
+        node.getProcess().kill();
+        node.start();
+        script.simulation.runFor(Duration.ofSeconds(15));
+      }
+    }
+
+    assertThat(script.listRegions()).hasSize(1);
+    assertThat(cluster.getActiveMaster()).isEqualTo(master);
+    script.simulation.getNetwork().healAll();
+    assertThat(script.get("a")).contains("value");
+  }
+
+  @Test
+  void reportsUnservedRegionInCheckWhileItsOwnersRestart() {
+    ScriptedCluster script = startCluster();
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    addFileServers(script).forEach(fileServer -> script.partitionNode(fileServer, servers));
+    servers.forEach(server -> server.getProcess().kill());
+    servers.forEach(Node::start);
+
+    for (int restartCount = 0; restartCount < 3; restartCount++) {
+      script.simulation.runFor(Duration.ofSeconds(15));
+      script.crashOwner("a");
+    }
+    script.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(script.await(script.admin.checkCluster()).violations())
+        .singleElement()
+        .asString()
+        .startsWith("SINGLE_OWNER");
+    script.simulation.getNetwork().healAll();
+    assertThat(script.get("a")).contains("value");
+    script.simulation.runFor(Duration.ofSeconds(5));
+    script.crashOwner("a");
+    assertThat(script.await(script.admin.checkCluster()).violations()).isEmpty();
+  }
+
+  @Test
+  void reportsUnservedRegionInCheckAfterTimeWithoutLiveOwner() {
+    ScriptedCluster script = startCluster();
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    addFileServers(script).forEach(fileServer -> script.partitionNode(fileServer, servers));
+    servers.forEach(server -> server.getProcess().kill());
+    script.simulation.runFor(Duration.ofSeconds(45));
+
+    servers.forEach(Node::start);
+    script.simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(script.await(script.admin.checkCluster()).violations())
+        .singleElement()
+        .asString()
+        .startsWith("SINGLE_OWNER");
+  }
+
+  @Test
+  void reportsNoUnservedRegionInCheckOnceItServes() {
+    ScriptedCluster script = startCluster();
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    servers.forEach(server -> server.getProcess().kill());
+    script.simulation.runFor(Duration.ofSeconds(45));
+
+    servers.forEach(Node::start);
+
+    assertThat(script.get("a")).contains("value");
+    assertThat(script.await(script.admin.checkCluster()).violations()).isEmpty();
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void keepsMasterWhoseLogStallsIfStandbySharesPartition() {
+    ScriptedCluster script = startCluster();
+    List<Node> masters = script.cluster.getNodes(Node.Role.MASTER);
+
+    addFileServers(script).forEach(fileServer -> script.partitionNode(fileServer, masters));
+    script.simulation.runFor(Duration.ofSeconds(45));
+
+    assertThatThrownBy(script::listRegions).hasStackTraceContaining("is not the active master");
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void keepsMasterWhenFileServerStopsIfStandbySharesPartition() {
+    ScriptedCluster script = startCluster();
+    Node master = script.cluster.getActiveMaster();
+    Node owner = script.findOwner("a");
+    for (Node fileServer : addFileServers(script)) {
+      script.partitionNode(fileServer, script.cluster.getNodes(Node.Role.MASTER));
+      script.simulation.runFor(Duration.ofSeconds(5));
+    }
+    owner.getProcess().kill();
+    script.simulation.runFor(Duration.ofSeconds(45));
+    assertThat(script.cluster.getActiveMaster()).isEqualTo(master);
+
+    script.cluster.getNodes(Node.Role.FILE_SERVER).getLast().getProcess().kill();
+    script.simulation.runFor(Duration.ofSeconds(5));
+
+    Node laterMaster = script.cluster.getActiveMaster();
+    assertThatThrownBy(() -> assertThat(laterMaster).isEqualTo(master))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void drainsFlushedRegionToRackOfItsFiles() {
+    ScriptedCluster script = startCluster();
+    script.await(script.admin.flushTable(ScriptedCluster.TABLE));
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    List<Node> oldFileServers = addFileServers(script);
+    List<Node> newFileServers =
+        List.copyOf(script.cluster.getNodes(Node.Role.FILE_SERVER)).subList(3, 6);
+    script.cluster.addNode(Node.Role.FILE_SERVER);
+    script.simulation.runFor(Duration.ofSeconds(20));
+    Node lastFileServer = script.cluster.getNodes(Node.Role.FILE_SERVER).getLast();
+
+    servers.subList(1, 3).forEach(it -> script.partitionNode(it, newFileServers));
+    script.partitionNode(servers.getFirst(), List.of(lastFileServer));
+    for (Node fileServer : oldFileServers) {
+      script.partitionNode(servers.getFirst(), List.of(fileServer));
+      script.simulation.runFor(Duration.ofSeconds(5));
+    }
+    script.simulation.runFor(Duration.ofSeconds(90));
+
+    Node owner = script.findOwner("a");
+    assertThatThrownBy(() -> assertThat(owner).isNotEqualTo(servers.getFirst()))
+        .isInstanceOf(AssertionError.class);
+    script.moveRegion("a", servers.getLast());
+    assertThat(script.get("a")).contains("value");
+  }
+
+  /** Doubles the file servers, and returns the earlier ones, which hold every file. */
+  private static List<Node> addFileServers(ScriptedCluster script) {
+    List<Node> oldFileServers = List.copyOf(script.cluster.getNodes(Node.Role.FILE_SERVER));
+    oldFileServers.forEach(_ -> script.cluster.addNode(Node.Role.FILE_SERVER));
+    script.simulation.runFor(Duration.ofSeconds(20));
+    return oldFileServers;
+  }
+
+  /** The first of three region servers owns the only region. There are three file servers. */
+  private static ScriptedCluster startCluster() {
+    var cluster =
+        new SimulatedCluster(
+            new Simulation(1),
+            Map.of("master.balancer-enabled", "false"),
+            /* fileServerCount= */ 3);
+    cluster.resizeRegionServers(3);
+    var script = new ScriptedCluster(cluster);
+    script.await(script.admin.createTable(ScriptedCluster.defineTable()));
+    script.moveRegion("a", cluster.getNodes(Node.Role.REGION_SERVER).getFirst());
+    script.put("a", "value");
+    return script;
+  }
+}
