@@ -13,7 +13,8 @@ Up to three clusters and a build shared 5 CPUs, so only the last section's times
 | 19 disk and process faults on coordinators and file servers | 290 splits | No violation. **Split stall p99 2.6 s** |
 | 95 partial writes, 66 failed syncs and 37 kills | 20,749 rows | None lost |
 
-The runs that missed a time bound were not repeated on idle CPUs.
+The second run was repeated once with its seed and no other test on the CPUs. It had 30 faults, 243,047 records and no violation, and the full restart settled in about 24 s.
+Its split stall p99 was 7.8 s over 321 splits, and 1.4 s over the 88 without a fault. One more rolling restart, after the fix, had no violation.
 
 ## Coordinators
 
