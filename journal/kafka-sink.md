@@ -14,6 +14,10 @@ The choices follow from `WorkerSinkTask` of Kafka 4.4. The rejected options were
 | `RetriableException` while the buffer is full | Connect logs an error for each. When a partition is revoked, it drops that partition's undelivered records, but keeps their offsets in `origOffsets`, so the offsets that `preCommit` receives cannot be trusted to be delivered ones |
 | Always accept the batch, and pause the partitions | Chosen. `preCommit` returns the lower of the delivered offset and the first buffered one. That also commits records that a transformation has dropped |
 
+Pausing had a defect in its first version. If the buffer drained during a rebalance, the task resumed its assignment, which was empty.
+Connect then paused the reassigned partitions again, and the task stayed `RUNNING` without consuming. A run with two workers stopped at
+22,017 of 41,000 rows. `open` now resumes. `SinkFaultTest` had stalled once after its restart of the worker, probably for this reason, but that run's log was not kept.
+
 Connect awaits the dead-letter producer before it calls `preCommit`, not after. A record that the task reported inside `preCommit`
 could be committed before its dead letter is durable. So only `put` reports, and a rejected row holds its offset back until then.
 
