@@ -15,7 +15,9 @@ final class FaultEvent implements ScenarioEvent {
   private final ExecutorService threads;
   private double lastLogBytes = Double.NaN;
 
-  /** The largest sample that a flush has followed. */
+  private double logBytesBeforeLastFlush;
+
+  /** The larger size before the last two flushes. An older maximum might not recur. */
   private double peakLogBytes = Double.NaN;
 
   FaultEvent(ScenarioFault fault, ClusterProbe probe, ExecutorService threads) {
@@ -36,8 +38,8 @@ final class FaultEvent implements ScenarioEvent {
       return Double.isNaN(lastLogBytes); // The probe has never had the size.
     }
     if (logBytes < lastLogBytes) {
-      peakLogBytes =
-          Double.isNaN(peakLogBytes) ? lastLogBytes : Math.max(peakLogBytes, lastLogBytes);
+      peakLogBytes = Math.max(logBytesBeforeLastFlush, lastLogBytes);
+      logBytesBeforeLastFlush = lastLogBytes;
     }
     lastLogBytes = logBytes;
     return logBytes >= MIN_SHARE_OF_PEAK_LOG_SIZE * peakLogBytes;

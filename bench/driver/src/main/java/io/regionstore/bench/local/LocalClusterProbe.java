@@ -15,6 +15,8 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -24,12 +26,14 @@ final class LocalClusterProbe implements ClusterProbe {
   private static final String LOG_BYTES_PREFIX = "regionstore_log_retained_bytes ";
   private static final Pattern FAILOVER_MESSAGE =
       Pattern.compile(" is dead: | is the active master of term ");
+  private static final Pattern CLAIM_MESSAGE = Pattern.compile(" has claimed term (\\d+)");
 
   private final LocalCluster cluster;
   private final Supplier<LongStream> competitorPids;
   private final Map<Long, Double> serverCpuNanosByPid = new HashMap<>();
   private final Map<Long, Double> competitorCpuNanosByPid = new HashMap<>();
   private final Map<Path, Long> offsetsByLogFile = new HashMap<>();
+  private final NavigableMap<Long, String> masterNamesByTerm = new TreeMap<>();
   private long failoverCount;
 
   LocalClusterProbe(LocalCluster cluster, Supplier<LongStream> competitorPids) {
@@ -61,12 +65,23 @@ final class LocalClusterProbe implements ClusterProbe {
 
   @Override
   public double countFailovers() {
+    Map<String, String> newLinesByMaster = new HashMap<>();
     for (ProcessStatus process : cluster.listProcesses()) {
       if (process.role() == Role.MASTER) {
-        failoverCount +=
-            FAILOVER_MESSAGE.matcher(readNewLines(process.logFile())).results().count();
+        String newLines = readNewLines(process.logFile());
+        newLinesByMaster.put(process.name(), newLines);
+        CLAIM_MESSAGE
+            .matcher(newLines)
+            .results()
+            .forEach(claim -> masterNamesByTerm.put(Long.valueOf(claim.group(1)), process.name()));
       }
     }
+    // A master that was cut off declares all servers dead before it learns of its successor.
+    String latestMasterLines =
+        masterNamesByTerm.isEmpty()
+            ? ""
+            : newLinesByMaster.getOrDefault(masterNamesByTerm.lastEntry().getValue(), "");
+    failoverCount += FAILOVER_MESSAGE.matcher(latestMasterLines).results().count();
     return (double) failoverCount;
   }
 
