@@ -158,3 +158,22 @@ Each column is one run. The first three are consecutive.
 
 - **200,000 single-row writes a second are not shown to be sustained.** With the servers and the generator on the same 8 cores, three runs of 3 minutes at `1fa68d6`
   (`bench fleet --batch-size 1 --vehicles 100000`) reached 194,800 to 199,600 rows/s. Two had a write p99 of 1.6 and 3.2 s, and in the third 1.5% of the writes failed or were never sent.
+
+## The runs on the quiet host
+
+`c161bf2` ran three times in a row for 3 minutes, without a failed operation or stolen CPU time. The manual published this rate as sustained,
+which was wrong for ordinary hosts: [no later series reproduced it](../docs/performance.md#the-main-job).
+
+| measure | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| Rows/s written | 400,005 | 399,982 | 400,004 |
+| Write p50; p99; p99.9, ms | 6.3; 23.7; 49.1 | 6.2; 21.4; 36.8 | 6.1; 21.7; 38.2 |
+| Read p50; p99; p99.9, ms | 3.8; 15.3; 30.3 | 3.8; 14.5; 28.2 | 3.7; 14.4; 29.0 |
+| Splits by size | 228 | 227 | 229 |
+| Split stall p50; p99, ms | 11; 30 | 11; 25 | 10; 35 |
+| Files per region: start; middle; end | 16.4; 15.9; 16.1 | 16.1; 15.9; 16.3 | 16.1; 15.7; 15.9 |
+| References | 858; 618; 329 | 844; 584; 324 | 828; 548; 396 |
+| Garbage files | 0; 21; 17 | 28; 21; 12 | 25; 26; 22 |
+| Server CPU, µs a row | 13.9 | 13.8 | 13.6 |
+| Disk bytes written a row | 1,092 | 1,083 | 1,085 |
+| Resident GiB, all servers | 10.1 | 9.5 | 10.2 |
