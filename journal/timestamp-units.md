@@ -18,4 +18,11 @@ A file with one cell per line may be an export, which must be restored exactly. 
 
 **A wrong guess.** No deliberate timestamp was expected in the range of nanoseconds. The project's own export test uses `1L << 60`, which is July 2006. Powers of two are now exempt.
 
-**Not covered.** The client jar of 0.3.0 can still write nanoseconds. The gateway has no exemption. The time ranges of reads and deletes are not checked, since they must be able to name such cells to remove them.
+**The server checks too, under an age limit.** The jar of 0.3.0 could still write such a cell. Its manual says that an age limit counts microseconds, so a time in nanoseconds is a mistake there.
+A request exempts a cell by negating its timestamp, which every release has rejected as out of range. That needs no new field, and no copy of an ordinary row.
+The presorter of wide rows keeps the exemption, and an increment exempts the timestamp that it has read. The price: a program with the old jar cannot copy such a cell into a family with an age limit, and nor can the old `import`.
+
+**Undecidable.** Without an age limit, the old jar's put in nanoseconds equals that of a program which numbers all its versions so, and works.
+Another program's file in export form equals an export of 0.3.0, which has no marker. Each has an `expected-failure` test.
+
+**Not covered.** The gateway has no exemption. The time ranges of reads and deletes are not checked, since they must be able to name such cells to remove them.

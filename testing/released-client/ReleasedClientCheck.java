@@ -3,6 +3,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.regionstore.client.Admin;
 import io.regionstore.client.BackupOptions;
 import io.regionstore.client.BulkWriter;
+import io.regionstore.client.InvalidRequestException;
 import io.regionstore.client.RegionInfo;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.Retention;
@@ -41,6 +42,7 @@ public final class ReleasedClientCheck {
       Table table = client.getTable(TABLE_NAME);
       checkRows(table, "first");
       assertEquals(2L, table.increment("counter", FAMILY, "count", 2));
+      checkNanosecondsAreRejected(table);
 
       assertEquals(0, new ProcessBuilder("bash", "-c", arguments[2]).inheritIO().start().waitFor());
 
@@ -76,6 +78,16 @@ public final class ReleasedClientCheck {
         expectedValues,
         getValues(table.getAll(encodeKeys(KEYS)).stream().flatMap(Optional::stream)));
     assertEquals((long) KEYS.size(), table.countRows(Scan.ALL));
+  }
+
+  private static void checkNanosecondsAreRejected(Table table) {
+    try {
+      table.mutate(RowMutation.create("000").setCell(FAMILY, "value", 1799222400000000000L, "x"));
+    } catch (InvalidRequestException rejection) {
+      assertEquals(true, rejection.getMessage().contains("probably in nanoseconds"));
+      return;
+    }
+    throw new AssertionError("expected a rejection of the timestamp in nanoseconds");
   }
 
   private static void checkAdministration(RegionStoreClient client, Path backupDirectory) {

@@ -26,6 +26,7 @@ public final class RowMutation {
   private List<String> families = List.of();
   private @Nullable BitSet roundedCellOffsets;
   private boolean allowsAnyTimestamp;
+  private boolean mayNeedExemption;
 
   private RowMutation(byte[] key) {
     this.key = Arguments.copyKey(key);
@@ -80,6 +81,7 @@ public final class RowMutation {
                   TimestampUnit.NANOSECONDS.describeMismatch(
                       timestampMicros, TimestampUnit.MICROSECONDS)));
     }
+    mayNeedExemption |= TimestampUnit.followsProbableYears(timestampMicros);
     return addCell(family, qualifier, timestampMicros, value);
   }
 
@@ -142,7 +144,8 @@ public final class RowMutation {
         families,
         packedMutations.getArray(),
         packedMutations.getLength(),
-        roundedCellOffsets == null ? null : (BitSet) roundedCellOffsets.clone());
+        roundedCellOffsets == null ? null : (BitSet) roundedCellOffsets.clone(),
+        mayNeedExemption);
   }
 
   private RowMutation addCell(String family, byte[] qualifier, long timestampMicros, byte[] value) {

@@ -12,13 +12,15 @@ import org.jspecify.annotations.Nullable;
  *     family ids are indexes in {@code families}, plus 1, because the schema is not known yet
  * @param roundedCellOffsets the offsets of the cells whose timestamps follow the table's
  *     granularity, or null if there are none
+ * @param mayNeedExemption whether the server could take a timestamp for nanoseconds
  */
 public record MutationSnapshot(
     byte[] key,
     List<String> families,
     byte[] packedMutations,
     int length,
-    @Nullable BitSet roundedCellOffsets) {
+    @Nullable BitSet roundedCellOffsets,
+    boolean mayNeedExemption) {
   public long estimateHeapBytes() {
     return (long) key.length + packedMutations.length + Arguments.OPERATION_OVERHEAD_BYTES;
   }

@@ -13,6 +13,7 @@ import io.regionstore.protocol.MutationCursor;
 import io.regionstore.protocol.MutationType;
 import io.regionstore.protocol.PackedMutations;
 import io.regionstore.protocol.TableSchema;
+import io.regionstore.protocol.TimestampExemptions;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -86,6 +87,11 @@ public final class Schema {
       hasMatchingIds &= getFamilyId(families.get(index)) == index + 1;
     }
     byte[] packedMutations = roundTimestamps(mutation);
+    if (mutation.mayNeedExemption()) {
+      // RowMutation has rejected the timestamps that its caller did not allow.
+      packedMutations = Arrays.copyOf(packedMutations, mutation.length());
+      TimestampExemptions.encodeCells(packedMutations, 0, mutation.length());
+    }
     if (hasMatchingIds) {
       return ByteBuffer.wrap(packedMutations, 0, mutation.length());
     }

@@ -5,6 +5,7 @@ import io.regionstore.protocol.MutationCursor;
 import io.regionstore.protocol.MutationType;
 import io.regionstore.protocol.PackedMutations;
 import io.regionstore.protocol.RowEntryCursor;
+import io.regionstore.protocol.TimestampExemptions;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.nio.ByteBuffer;
@@ -39,12 +40,17 @@ public final class MutationSorter {
    */
   public static ByteBuffer sortMutations(byte[] array, int offset, int length) {
     Slice mutations = Slice.wrap(Arrays.copyOfRange(array, offset, offset + length));
+    boolean hasExemptions = TimestampExemptions.decodeCells(mutations.getArray(), 0, length);
     if (isSortable(mutations, /* usesServerTimestamp= */ false)) {
       mutations = new Canonicalizer().canonicalize(mutations);
     } else if (isSortable(mutations, /* usesServerTimestamp= */ true)) {
       setTimestamps(mutations, PLACEHOLDER_TIMESTAMP);
       mutations = new Canonicalizer().canonicalize(mutations);
       setTimestamps(mutations, PackedMutations.SERVER_TIMESTAMP);
+    }
+    if (hasExemptions) {
+      TimestampExemptions.encodeCells(
+          mutations.getArray(), mutations.getOffset(), mutations.getLength());
     }
     return ByteBuffer.wrap(mutations.getArray(), mutations.getOffset(), mutations.getLength());
   }

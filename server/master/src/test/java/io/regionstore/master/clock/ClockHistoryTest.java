@@ -62,6 +62,12 @@ class ClockHistoryTest {
       errorMicros = newErrorMicros;
     }
 
+    void suspendMachines() {
+      long suspendMicros = chooseDurationMicros() * (random.nextBoolean() ? 1 : 100);
+      trueMicros += suspendMicros;
+      offsets.recordSuspend(suspendMicros, trueMicros + errorMicros);
+    }
+
     void runDowntimes() {
       for (int count = random.nextInt(3); count > 0; count--) {
         rebootWithError(errorMicros);
@@ -134,6 +140,20 @@ class ClockHistoryTest {
             if (history.errorMicros > 0) {
               assertThat(times.maxProtectedTimestampMicros()).isGreaterThan(history.trueMicros);
             }
+          }
+        });
+  }
+
+  @Test
+  void suspendsBetweenJumpsExpireNoCellEarly() {
+    runHistories(
+        history -> {
+          for (int index = 0; index < EVENT_COUNT; index++) {
+            history.setError(history.chooseErrorMicros());
+            history.advanceTime(history.chooseDurationMicros());
+            history.suspendMachines();
+            ClusterTimes times = history.computeTimes();
+            assertThat(history.trueMicros).isBetween(times.erasureMicros(), times.latestMicros());
           }
         });
   }

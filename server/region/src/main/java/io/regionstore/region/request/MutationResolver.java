@@ -13,6 +13,8 @@ import io.regionstore.protocol.PackedMutations;
 import io.regionstore.protocol.RetentionRule;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.TableSchema;
+import io.regionstore.protocol.TimestampExemptions;
+import io.regionstore.protocol.TimestampUnit;
 import io.regionstore.region.core.HostContext;
 import io.regionstore.region.core.Region;
 import io.regionstore.region.core.TimestampSource;
@@ -180,6 +182,7 @@ final class MutationResolver {
     return marked;
   }
 
+  /** Also decodes a timestamp that has one of the {@link TimestampExemptions}. */
   private void validateMutation(TableSchema schema) {
     MutationType type = mutations.getType();
     if (type == MutationType.RETENTION_VERSION) {
@@ -199,6 +202,13 @@ final class MutationResolver {
     }
     long timestampMicros = mutations.getTimestampMicros();
     if (type == MutationType.SET_CELL) {
+      if (TimestampExemptions.isExempt(timestampMicros)) {
+        timestampMicros = TimestampExemptions.decodeTimestamp(timestampMicros);
+        mutations.setTimestampMicros(timestampMicros);
+      } else if (TimestampUnit.NANOSECONDS.isProbableUnitOf(timestampMicros)) {
+        TimestampUnitCheck.checkNanoseconds(
+            timestampMicros, getFamily(schema, mutations.getFamilyId()));
+      }
       Limits.checkLength("value", mutations.getValueLength(), Limits.MAX_VALUE_BYTES);
       if (timestampMicros < PackedMutations.SERVER_TIMESTAMP
           || timestampMicros == PackedMutations.END_OF_TIME) {

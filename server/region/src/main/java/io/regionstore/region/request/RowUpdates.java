@@ -11,6 +11,8 @@ import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.ModifyRule;
 import io.regionstore.protocol.MutationCursor;
 import io.regionstore.protocol.PackedMutations;
+import io.regionstore.protocol.TimestampExemptions;
+import io.regionstore.protocol.TimestampUnit;
 import io.regionstore.protocol.UpdateRequest;
 import io.regionstore.region.core.IncrementException;
 import io.regionstore.runtime.ErrorCode;
@@ -115,8 +117,15 @@ final class RowUpdates {
     }
     var packedCells = new ArrayList<ByteString>();
     newestCells.forEach((column, cell) -> packedCells.add(packCell(column, cell)));
-    byte[] mutations = ByteString.copyFrom(packedCells).toByteArray();
-    return new Effect(mutations, mutations);
+    byte[] result = ByteString.copyFrom(packedCells).toByteArray();
+    byte[] mutations = result;
+    // These timestamps are stored or assigned ones, so the caller cannot have a wrong unit.
+    if (newestCells.values().stream()
+        .anyMatch(cell -> TimestampUnit.NANOSECONDS.isProbableUnitOf(cell.timestampMicros))) {
+      mutations = result.clone();
+      TimestampExemptions.encodeCells(mutations, 0, mutations.length);
+    }
+    return new Effect(mutations, result);
   }
 
   /** Returns a rope, which shares the cell's value. */

@@ -13,8 +13,13 @@ import io.regionstore.client.Scan;
 import io.regionstore.client.Selection;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.protocol.AdminMethods;
+import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.TableRequest;
 import io.regionstore.protocol.TableSchema;
+import io.regionstore.protocol.WriteRequest;
+import io.regionstore.protocol.WriteResponse;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.simulation.NetworkRule;
@@ -196,6 +201,26 @@ public final class ScriptedCluster {
     return cluster
         .createClientTransport("caller")
         .call(server.getAddress(), method, request, TIMEOUT);
+  }
+
+  /** Writes one row without the client library. */
+  public WriteResponse writeRowEntry(
+      String key, long clientId, long operationTimeNanos, ByteWriter mutations) {
+    var entries = new ByteWriter(0);
+    RowEntryCursor.writeEntry(
+        entries,
+        key.getBytes(StandardCharsets.UTF_8),
+        clientId,
+        operationTimeNanos,
+        new byte[0],
+        mutations);
+    var request =
+        new WriteRequest(
+            getTableId(), getSchema().getVersion(), entries.getArray(), entries.getLength());
+    return await(
+        cluster
+            .createClientTransport("client-" + ++clientCount)
+            .call(findOwner(key).getAddress(), DataMethods.WRITE, request, TIMEOUT));
   }
 
   /** Returns a rule that counts the later requests of {@code method}. */

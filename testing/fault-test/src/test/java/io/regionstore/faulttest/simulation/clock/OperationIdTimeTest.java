@@ -6,14 +6,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.client.AsyncTable;
 import io.regionstore.client.BackupOptions;
+import io.regionstore.client.RowMutation;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
+import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.PackedMutations;
+import io.regionstore.protocol.Rejection;
+import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.simulation.NetworkRule;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +81,48 @@ class OperationIdTimeTest extends ClockScenario {
     startCluster(Duration.ZERO);
 
     assertThat(script.await(incrementWithLostResponse(script.table))).isEqualTo(2);
+  }
+
+  /** That client makes no lookup first, so this rejection of a retry is an unknown outcome. */
+  @Test
+  @Tag("expected-failure")
+  void rejectsFirstIdOfReleasedClientAfterPowerLoss() {
+    var delete = new ByteWriter(0);
+    PackedMutations.writeDeleteRow(delete);
+    long uptimeOffsetNanos =
+        script.writeRowEntry("row", RowEntryCursor.NO_CLIENT_ID, 0, delete).getUptimeMicros()
+                * 1_000
+            - script.simulation.getNowNanos();
+    script.cluster.getNodes().forEach(Node::losePower);
+    script.simulation.runFor(Duration.ofMinutes(10));
+    startCluster(Duration.ZERO);
+
+    long idTimeNanos = script.simulation.getNowNanos() + uptimeOffsetNanos;
+
+    assertThat(
+            script.writeRowEntry("row", /* clientId= */ 1, idTimeNanos, delete).getRejectionsList())
+        .extracting(Rejection::getReason)
+        .containsExactly(Rejection.Reason.STALE_OPERATION_ID);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void idleClientKeepsOrderOfRow(boolean hasMaster) {
+    script.put("row", "0");
+    if (!hasMaster) {
+      script.cluster.getNodes(Node.Role.MASTER).forEach(node -> node.getProcess().kill());
+    }
+    script.simulation.runFor(Duration.ofMinutes(3));
+    NetworkRule lookups = script.countRequests(DataMethods.LOCATE);
+
+    script.await(
+        script.table.mutateBatch(
+            Stream.of("1", "2", "3")
+                .map(value -> RowMutation.create("row").setCell(FAMILY, "q", value))
+                .toList()));
+
+    assertThat(script.readVersions("row")).containsExactly("3", "2", "1");
+    assertThat(lookups.getMatchCount()).isEqualTo(1);
   }
 
   @Test
