@@ -410,7 +410,13 @@ public final class ClusterClock {
     if (!ClusterTimes.isStep(stepMicros)) {
       return;
     }
-    if (stepMicros < 0 && unmeasuredDowntime.isEmpty() && isSynchronized()) {
+    // No boot clock counts a pause of the virtual machines, so clocks that start behind every
+    // stored
+    // time assign no timestamp even with a proof.
+    if (stepMicros < 0
+        && unmeasuredDowntime.isEmpty()
+        && isSynchronized()
+        && !previousOffsets.endsBeforeErasureTime(downtime.sizeMicros())) {
       previousOffsets.recordJump(stepMicros, nowMicros);
     } else {
       previousOffsets.recordDowntime(stepMicros, nowMicros);

@@ -70,13 +70,18 @@ final class PreviousClockOffsets {
     return offsets.isEmpty() ? 0 : Math.max(0, stepDelayMicros - offsets.getLast().getAgeMicros());
   }
 
+  /** Returns whether a step of {@code sizeMicros} undoes more than the unconfirmed steps. */
+  boolean endsBeforeErasureTime(long sizeMicros) {
+    return isForwardStep(-sizeMicros - streamLags(_ -> true).reduce(0, Math::max));
+  }
+
   /** Records a step to {@code nowMicros} during which no time has passed. */
   void recordJump(long sizeMicros, long nowMicros) {
     offsets.forEach(offset -> offset.setLagMicros(offset.getLagMicros() + sizeMicros));
     trustedLagMicros += sizeMicros;
     latestLagMicros += sizeMicros;
     if (sizeMicros < 0
-        && (trustedLagMicros < 0
+        && (isForwardStep(-trustedLagMicros)
             || trustedLagMicros > -sizeMicros / MIN_CORRECTION_TO_DOWNTIME_RATIO)) {
       trustedLagMicros = latestLagMicros;
     }
@@ -88,7 +93,8 @@ final class PreviousClockOffsets {
     if (sizeMicros < 0) {
       recordJump(sizeMicros, nowMicros);
       if (isForwardStep(-latestLagMicros)) {
-        unmeasuredDowntimeStartMicros = nowMicros - sizeMicros;
+        unmeasuredDowntimeStartMicros =
+            Math.max(unmeasuredDowntimeStartMicros, nowMicros - sizeMicros);
       }
       return;
     }

@@ -156,6 +156,57 @@ class DowntimeTest extends ClockScenario {
     assertThat(script.scanValues(TABLE)).containsExactly("value");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesPutAfterVirtualMachinePauseAndStartBehindStoredTime(boolean pausesFirst) {
+    setRetention(SHORT_AGE_LIMIT);
+    Duration firstPause = pausesFirst ? DOWNTIME : Duration.ZERO;
+    stepClocks(firstPause);
+    restartProcesses(Duration.ZERO, firstPause.minus(CLOCK_ERROR));
+    stepClocks(DOWNTIME.minus(CLOCK_ERROR));
+
+    assertPutIsRefusedUntilCorrection();
+  }
+
+  @Test
+  void servesPutAfterCorrectionOfClocksThatStartedAhead() {
+    setRetention(SHORT_AGE_LIMIT);
+    restartProcesses(Duration.ZERO, CLOCK_ERROR);
+    restartProcesses(Duration.ZERO, Duration.ZERO);
+
+    script.put("row", "value");
+
+    assertThat(script.get("row")).contains("value");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-100, 0, 100})
+  void inexactCorrectionAcrossProvedDowntimeMovesNoTimestamp(int remainingErrorMillis) {
+    setRetention(Retention.KEEP_ALL);
+    long firstMicros = assignTimestamp(script.table);
+    restartProcesses(Duration.ZERO, CLOCK_ERROR);
+    restartProcesses(Duration.ZERO, Duration.ofMillis(remainingErrorMillis));
+
+    assertThat(assignTimestamp(script.table) - firstMicros).isBetween(0L, 60_000_000L);
+  }
+
+  @Test
+  void secondBootBehindStoredTimeShortensNoRefusal() {
+    setRetention(SHORT_AGE_LIMIT);
+    restartCluster(Duration.ofHours(-3));
+    restartCluster(CLOCK_ERROR.negated());
+    stepClocks(Duration.ofHours(-2));
+
+    assertPutIsRefusedUntilCorrection();
+  }
+
+  private void assertPutIsRefusedUntilCorrection() {
+    assertRefused(script.table.put("row", FAMILY, "q", "refused"));
+    stepClocks(DOWNTIME);
+    script.put("row", "value");
+    assertThat(script.readVersions("row")).containsExactly("value");
+  }
+
   @Test
   void commandThatImmediatelyFollowsCorrectionConfirmsCorrectedTime() {
     createCounter();
