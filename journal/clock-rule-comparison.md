@@ -31,7 +31,7 @@ A checked load with a client of each release ran 31,000 operations through eight
 
 ## Open
 
-- In 12 of the 922 histories, the new code harms a row that 0.3.0 does not. In 11 of them, 0.3.0 harms other rows, and in the last it assigns the same timestamp.
+- In 12 of the 922 histories, the new code harms a row that 0.3.0 does not. [A later search](clock-regression-search.md) has their kinds. In 11 of them, 0.3.0 harms other rows, and in the last it assigns the same timestamp.
   Mostly, 0.3.0 happened to refuse a write that now gets a timestamp that is behind. These histories have a pause of the virtual machines or a reboot of all hosts, together with a clock error.
   A pause followed by a step back equals a jump and its partial correction.
 - The client of 0.3.0 still gets the unknown outcome above.
