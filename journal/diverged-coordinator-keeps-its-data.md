@@ -26,7 +26,31 @@ The file is needed because a member that stays out soon lags by 500 transactions
 No known disk fault gives such a state, because a damaged log or snapshot fails its load, and is still replaced automatically.
 A flipped bit in the leader's memory does not change its incremental digest, so it keeps sending a snapshot that the receiver discards, until it restarts.
 
-**Limit.** A tree that diverged under 0.2.0 or 0.3.0 verifies if its holder led afterwards, or received it as a snapshot.
-A member that needs a snapshot has no transaction in common with its end, so it cannot tell that leader from a healthy one, and copies its tree.
+**Tests.** `DivergedMemberTest`, three tests of snapshots in `VerifiedDatabaseTest`, and the mutants `diverged-marker` and `snapshot-approval`.
 
-**Tests.** `DivergedMemberTest`, three tests of snapshots in `VerifiedDatabaseTest`, and the mutant `diverged-marker`.
+## Trees that diverged under an earlier release
+
+**Problem.** Such a tree verifies if its holder led afterwards, or received it as a snapshot. A lagging member copied it, and the intact third left the quorum.
+
+**Decision.** A commit under this release shows that a quorum has compared the leader's digest with its own trees. A member stores that it has seen one (`has_verified_commit`), and reports it to its peers.
+Until it knows of one, `SnapshotApproval` lets a snapshot with another digest replace its data only in two cases:
+
+- A majority of the others reports equal trees, as for an empty member.
+- Empty disks and declarations of loss have left too few other trees for a majority.
+
+An absent, diverged or unloadable peer counts as a tree. The last matters because an intact follower under 0.2.0 logged a diverged leader's digests, and now fails its load.
+The rule thus applies only from the upgrade to the first session of a server. A diverged leader gains no quorum, all three directories keep their data, and the lagging member reports why it waits.
+
+| rejected by reasoning | reason |
+| --- | --- |
+| Catch up from the leader's log files, so that the member's own tree checks the digests | A log can have a gap before a new epoch, which would mark a healthy member as diverged. A purged log needs the snapshot anyway |
+| Require the majority for every snapshot | A lagging member and one failed disk would always need an operator |
+| Send no snapshot before the first commit | Coordinators that start before the servers would not all become ready |
+
+**What is undecidable.** Let the leader L have tree T at zxid z and no log back to the zxid of the lagging member G. Take two histories.
+In the first, T is right, because a transaction that G missed deleted a record. In the second, that transaction changed nothing, and a fault under 0.2.0 made the same change to L's tree before L led.
+The disks of L and G are equal in both, so no rule that reads only those two can distinguish them. Neither does a third disk that contradicts T: in the first history, the fault was its own.
+While the third has data, the ensemble therefore stops. Once it is empty, old or declared lost, T is the only current copy, and G takes it.
+
+**Cost.** Before that first commit, a healthy ensemble also stops if a member needs a snapshot and no majority can synchronize without one. With three members, the third is then absent, is unloadable, or needs a snapshot too.
+The operator starts it, or empties its directory. `copiesUnconfirmedTreeOnlyAfterUnloadableDiskIsEmptied` runs that.

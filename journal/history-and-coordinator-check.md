@@ -36,7 +36,7 @@ A start now waits for a busy port for as long as the last process is exiting, up
 
 **A leader whose disk diverged under an earlier release still replaces a lagging member's records.** The design [states this limit](diverged-coordinator-keeps-its-data.md), but had no test of it.
 The two then serve the wrong records, and the manual told the operator to empty the third, which has the only right copy. It now says to keep that directory.
-`DivergedMemberTest#copiesNoDivergedDiskToLaggingMember` is the expected failure.
+`DivergedMemberTest#copiesNoDivergedDiskToLaggingMember` was the expected failure, until the design closed that case.
 
 **Untried lead.** With five members under transactions, 4 of 52 pauses left a member unready for about 11 s, near `coordinator.join-timeout`.
 Release 0.3.0 had none in 38 under that load, and one in 102 without it. The cause is unknown.

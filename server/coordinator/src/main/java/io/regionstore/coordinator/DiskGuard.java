@@ -66,6 +66,7 @@ final class DiskGuard {
   private final QuorumPin pin;
   private final RestartEvidence evidence;
   private final RetirementEvidence retirementEvidence;
+  private final SnapshotApproval snapshotApproval;
   private final DivergenceMarker divergenceMarker;
   private final IncarnationFence fence;
   private final DiskMonitor monitor;
@@ -113,6 +114,7 @@ final class DiskGuard {
     this.pin = new QuorumPin(ensemble, zooKeeper, diskEpochs, peers);
     this.evidence = new RestartEvidence(ensemble, diskEpochs, peers, pin, leaderApproval);
     this.retirementEvidence = new RetirementEvidence(ensemble, zooKeeper, peers);
+    this.snapshotApproval = new SnapshotApproval(ensemble, diskEpochs, peers, retirementEvidence);
     this.divergenceMarker = zooKeeper.getDivergenceMarker();
     this.fence = new IncarnationFence(diskEpochs::getRecord);
     this.monitor = monitor;
@@ -154,7 +156,8 @@ final class DiskGuard {
     Optional<String> fault =
         monitor
             .findStallReason()
-            .or(() -> peers.findConflict().filter(_ -> isAwaitingPeers || !zooKeeper.isServing()));
+            .or(() -> peers.findConflict().filter(_ -> isAwaitingPeers || !zooKeeper.isServing()))
+            .or(() -> snapshotApproval.findRefusalReason().filter(_ -> !zooKeeper.isServing()));
     if (fault.isPresent()) {
       return fault;
     }
@@ -183,6 +186,7 @@ final class DiskGuard {
     stepsInPhase++;
     isAwaitingPeers = false;
     fence.closeExpiredConnections();
+    snapshotApproval.updateApproval(hasVerifiedCommit());
     currentStep =
         Futures.invoke(this::advancePhase)
             .exceptionallyCompose(this::purgeAfterFailure)
@@ -388,7 +392,8 @@ final class DiskGuard {
                     diskEpochs.getRecord(),
                     fence,
                     index -> isApprovedLeader.test(index),
-                    this::isExcluded))
+                    this::isExcluded,
+                    snapshotApproval::awaitApproval))
         .thenAccept(
             isLoaded -> {
               isLoadRetryable = !isLoaded;
@@ -447,9 +452,17 @@ final class DiskGuard {
     return diskEpochs.advanceDiskEpoch(zooKeeper::describeData);
   }
 
+  private boolean hasVerifiedCommit() {
+    return diskEpochs.getRecord().getHasVerifiedCommit() || zooKeeper.hasVerifiedCommit();
+  }
+
   private MemberStatus.Builder describeMember() {
     MemberStatus.Builder status = MemberStatus.newBuilder().setIsServing(zooKeeper.isServing());
     status.addAllSupersededIndexes(fence.listSupersededIndexes());
+    status.setHasVerifiedCommit(hasVerifiedCommit());
+    status.setLacksData(
+        diskEpochs.isDiskOld()
+            || zooKeeper.findLogPosition().filter(end -> end.getEpoch() <= 0).isPresent());
     if (phase == Phase.AWAITING_QUORUM || phase == Phase.DIVERGED) {
       return status.setLogPosition(LogPosition.getDefaultInstance());
     }

@@ -7,6 +7,7 @@ import io.regionstore.coordination.CoordinatorMessages.DiskEpochRecord;
 import io.regionstore.coordination.CoordinatorMessages.LogPosition;
 import io.regionstore.coordination.CoordinatorMessages.TreeState;
 import io.regionstore.coordination.CoordinatorSettings;
+import io.regionstore.coordination.DiskTasks.DiskTask;
 import io.regionstore.coordination.ReleaseAuthentication;
 import io.regionstore.coordination.ZooKeeperLogging;
 import io.regionstore.coordination.ZooKeeperTls;
@@ -124,6 +125,12 @@ final class EmbeddedZooKeeper {
     return (currentPeer == null ? durableZxid : currentPeer.getFiles().getDurableZxid()) < 0;
   }
 
+  /** Returns false if the member is stopped. See {@link SnapshotAwareTree#hasVerifiedCommit}. */
+  boolean hasVerifiedCommit() {
+    GuardedPeer currentPeer = peer;
+    return currentPeer != null && currentPeer.getTree().hasVerifiedCommit();
+  }
+
   Optional<Exception> findFailure() {
     return Optional.ofNullable(peer).flatMap(member -> member.getFiles().findFailure());
   }
@@ -142,8 +149,9 @@ final class EmbeddedZooKeeper {
     return findWorkingPeer().map(GuardedPeer::findAcceptedEpoch).orElse(-1L);
   }
 
-  /** Sets the fields of {@code record} that describe the data of a member in a quorum. */
+  /** Sets the fields of {@code record} that describe the data. Most need a quorum. */
   void describeData(DiskEpochRecord.Builder record) {
+    record.setHasVerifiedCommit(record.getHasVerifiedCommit() || hasVerifiedCommit());
     GuardedPeer member = findServingPeer().orElse(null);
     if (member == null) {
       return;
@@ -268,7 +276,8 @@ final class EmbeddedZooKeeper {
       DiskEpochRecord record,
       IncarnationFence fence,
       IntPredicate isApprovedLeader,
-      IntPredicate isExcluded)
+      IntPredicate isExcluded,
+      DiskTask snapshotCheck)
       throws IOException {
     DurableZooKeeperFiles files = openFiles();
     try {
@@ -285,7 +294,8 @@ final class EmbeddedZooKeeper {
             ensemble,
             fence,
             isApprovedLeader,
-            isExcluded);
+            isExcluded,
+            snapshotCheck);
     configurePeer(newPeer);
     try {
       newPeer.start();

@@ -2,6 +2,7 @@ package io.regionstore.coordinator;
 
 import io.regionstore.coordination.CoordinatorMessages.LogPosition;
 import io.regionstore.coordination.DeploymentCheck;
+import io.regionstore.coordination.DiskTasks.DiskTask;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -47,7 +48,8 @@ final class GuardedPeer extends QuorumPeer {
 
   /**
    * ZooKeeper's threads call both predicates with a member index. This member neither leads nor
-   * follows a member with {@code isExcluded}.
+   * follows a member with {@code isExcluded}. {@code snapshotCheck} implements {@link
+   * VerifiedDatabase#checkTreeReplacement}.
    */
   GuardedPeer(
       DurableZooKeeperFiles files,
@@ -55,7 +57,8 @@ final class GuardedPeer extends QuorumPeer {
       Ensemble ensemble,
       IncarnationFence fence,
       IntPredicate isApprovedLeader,
-      IntPredicate isExcluded)
+      IntPredicate isExcluded,
+      DiskTask snapshotCheck)
       throws SaslException {
     this.files = files;
     this.ensemble = ensemble;
@@ -77,6 +80,11 @@ final class GuardedPeer extends QuorumPeer {
             return path.equals(DeploymentCheck.MEMBERS_PATH)
                 ? ensemble.formatMembers().getBytes(StandardCharsets.UTF_8)
                 : storedValue;
+          }
+
+          @Override
+          void checkTreeReplacement() throws IOException {
+            snapshotCheck.run();
           }
 
           @Override

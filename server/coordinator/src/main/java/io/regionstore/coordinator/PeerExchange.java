@@ -121,6 +121,11 @@ final class PeerExchange {
     return peer.failure == null ? Optional.ofNullable(peer.status) : Optional.empty();
   }
 
+  /** Returns the peer's last response since this process started, even if a later call failed. */
+  Optional<MemberStatus> findLastStatus(int peerIndex) {
+    return Optional.ofNullable(getPeer(peerIndex).status);
+  }
+
   List<MemberStatus> listCurrentStatuses() {
     return peers.stream().flatMap(peer -> findCurrentStatus(peer.index).stream()).toList();
   }

@@ -31,6 +31,7 @@ final class SnapshotAwareTree extends DataTree {
 
   private volatile long lastVerifiedZxid;
   private volatile long lastCommittedZxid;
+  private volatile boolean hasVerifiedCommit;
   private volatile boolean isDiscarded;
 
   /** {@code mismatchListener} runs before each unchecked exception for a mismatch. */
@@ -46,6 +47,11 @@ final class SnapshotAwareTree extends DataTree {
   /** Returns the last transaction that was applied at a leader's commit, or 0. */
   long getLastCommittedZxid() {
     return lastCommittedZxid;
+  }
+
+  /** Returns whether this tree has matched the digest of a leader's commit. */
+  boolean hasVerifiedCommit() {
+    return hasVerifiedCommit;
   }
 
   /** Takes no lock, because a thread that holds it may be blocked on the disk. */
@@ -116,6 +122,9 @@ final class SnapshotAwareTree extends DataTree {
     }
     ProcessTxnResult result = super.processTxn(header, transaction, digest);
     lastCommittedZxid = header.getZxid();
+    if (lastVerifiedZxid == lastCommittedZxid) {
+      hasVerifiedCommit = true;
+    }
     return result;
   }
 

@@ -97,9 +97,15 @@ class VerifiedDatabase extends ZKDatabase {
   @Override
   public void deserializeSnapshot(InputArchive input) throws IOException {
     long digest = input.readLong("digest");
+    if (getDataTreeLastProcessedZxid() > 0 && digest != getTree().getTreeDigest()) {
+      checkTreeReplacement();
+    }
     super.deserializeSnapshot(input);
     getTree().expectDigest(digest);
   }
+
+  /** Runs before a snapshot with another digest replaces this member's data. Throws to keep it. */
+  void checkTreeReplacement() throws IOException {}
 
   @Override
   public boolean append(Request request) throws IOException {

@@ -3,7 +3,9 @@ package io.regionstore.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.regionstore.coordination.CoordinatorMessages.DiskEpochRecord;
 import io.regionstore.coordination.CoordinatorSettings;
+import io.regionstore.runtime.StoreException;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,7 +23,6 @@ import org.apache.zookeeper.txn.DeleteTxn;
 import org.apache.zookeeper.txn.TxnDigest;
 import org.apache.zookeeper.txn.TxnHeader;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DivergedMemberTest extends EnsembleFixture {
   private static final int DIGEST_VERSION = 2;
   private static final String DIVERGED_REASON = "differ from the leader's";
+  private static final String REFUSAL_REASON = "refuses the leader's snapshot";
 
   @BeforeEach
   void formEnsembleWithRecord() {
@@ -121,16 +123,9 @@ class DivergedMemberTest extends EnsembleFixture {
     assertRecovered("/record", 2);
   }
 
-  /** See journal/diverged-coordinator-keeps-its-data.md. */
   @Test
-  @Tag("expected-failure")
   void copiesNoDivergedDiskToLaggingMember() throws IOException {
-    stopAndExclude(0);
-    exceedProposalCache();
-    ensemble.stopMembers(2, 1);
-    // With equal logs, member 2 is elected.
-    PathUtils.deleteDirectory(getZooKeeperDirectory(2));
-    PathUtils.copyDirectory(getZooKeeperDirectory(1), getZooKeeperDirectory(2));
+    stopBeforeUpgradeWithLaggingMember();
     try (var intactDisk = new StoppedDisk(1);
         var divergedDisk = new StoppedDisk(2)) {
       divergedDisk.saveSnapshotWithoutRecord();
@@ -141,11 +136,112 @@ class DivergedMemberTest extends EnsembleFixture {
     ensemble.startMembers(2, 1);
     ensemble.waitUntilAllServe();
     ensemble.startMembers(0);
-    createRecord("/last");
+    ensemble.waitUntilUnready(0, REFUSAL_REASON);
+    // The session of a client is the first proposal.
+    ensemble.replaceClient();
+    assertThatThrownBy(() -> ensemble.call(store -> store.read("/record")))
+        .hasCauseInstanceOf(StoreException.class);
 
     ensemble.waitUntilUnready(1, DIVERGED_REASON);
-    boolean hasRecord = ensemble.hasRecord(0, "/record");
-    assertThatThrownBy(() -> assertThat(hasRecord).isTrue()).isInstanceOf(AssertionError.class);
+    ensemble.stopMembers(1);
+    assertNotServing(0, 2);
+    assertRecoveredWithoutMemberTwo();
+  }
+
+  /** The leader caches no proposal before its snapshot, so both followers are offered that. */
+  @Test
+  void copiesNoDivergedDiskWithLongestLog() throws IOException {
+    stopBeforeUpgradeWithLaggingMember();
+    try (var divergedDisk = new StoppedDisk(2)) {
+      divergedDisk.saveSnapshotWithoutRecord();
+      divergedDisk.logTransaction();
+    }
+
+    ensemble.startMembers(0, 2, 1);
+    ensemble.replaceClient();
+
+    ensemble.waitUntilUnready(0, REFUSAL_REASON);
+    assertNotServing(0, 1, 2);
+    ensemble.stopMembers(1);
+    assertRecoveredWithoutMemberTwo();
+  }
+
+  /** Under release 0.2.0, an intact follower logged the digests of a diverged leader. */
+  @Test
+  void copiesUnconfirmedTreeOnlyAfterUnloadableDiskIsEmptied() throws IOException {
+    stopBeforeUpgradeWithLaggingMember();
+    try (var disk = new StoppedDisk(1)) {
+      disk.saveSnapshotWithoutRecord();
+    }
+    ensemble.startMembers(0, 1, 2);
+    ensemble.waitUntilUnready(0, REFUSAL_REASON);
+    assertThat(ensemble.hasRetiredData(1)).isFalse();
+
+    ensemble.stopMembers(1);
+    ensemble.wipeDisk(1);
+    ensemble.startMembers(1);
+
+    assertRecovered("/record");
+  }
+
+  @Test
+  void copiesEqualTreesToLaggingMemberBeforeFirstCommit() throws IOException {
+    stopBeforeUpgradeWithLaggingMember();
+
+    ensemble.startMembers(0, 1, 2);
+
+    assertRecovered("/later-0");
+  }
+
+  @Test
+  void copiesUnconfirmedTreeAfterDeclarationOfLoss() throws IOException {
+    stopBeforeUpgradeWithLaggingMember();
+    ensemble.startMembers(0, 2);
+
+    declareLost("member-1");
+
+    ensemble.waitUntilAllServe();
+    assertThat(ensemble.hasRecord(0, "/later-0")).isTrue();
+  }
+
+  @Test
+  void copiesConfirmedTreeBesideUnloadableDisk() throws IOException {
+    stopWithLaggingMember();
+    ensemble.updateDiskEpochs(0, DiskEpochRecord.Builder::clearHasVerifiedCommit);
+    try (var disk = new StoppedDisk(1)) {
+      disk.saveSnapshotWithoutRecord();
+    }
+
+    ensemble.startMembers(0, 1, 2);
+
+    assertRecovered("/record", 1);
+  }
+
+  private void assertRecoveredWithoutMemberTwo() throws IOException {
+    ensemble.stopMembers(2);
+    ensemble.wipeDisk(2);
+    Files.deleteIfExists(ensemble.getDirectory(1).resolve("zookeeper/diverged"));
+    ensemble.startMembers(1, 2);
+    assertRecovered("/record");
+    assertRecordExists("/later-0");
+  }
+
+  /** Also closes the client, whose session would be a transaction. */
+  private void stopBeforeUpgradeWithLaggingMember() throws IOException {
+    stopWithLaggingMember();
+    ensemble.closeClient();
+    for (int index = 0; index < 3; index++) {
+      ensemble.updateDiskEpochs(index, DiskEpochRecord.Builder::clearHasVerifiedCommit);
+    }
+  }
+
+  /** Member 0 needs a snapshot. The others have equal logs, so member 2 is elected. */
+  private void stopWithLaggingMember() throws IOException {
+    stopAndExclude(0);
+    exceedProposalCache();
+    ensemble.stopMembers(2, 1);
+    PathUtils.deleteDirectory(getZooKeeperDirectory(2));
+    PathUtils.copyDirectory(getZooKeeperDirectory(1), getZooKeeperDirectory(2));
   }
 
   /** A member that lacks more transactions than the leader caches receives a snapshot. */

@@ -113,6 +113,11 @@ final class TestEnsemble implements AutoCloseable {
     store = createStore(addresses);
   }
 
+  /** No session exists until {@link #replaceClient}. */
+  void closeClient() {
+    store.close();
+  }
+
   void startMembers(int... indexes) {
     createMembers(Coordinator::start, indexes);
   }
@@ -204,7 +209,9 @@ final class TestEnsemble implements AutoCloseable {
         new EmbeddedZooKeeper(
             settings, new Ensemble(addresses, index), dataDirectory, createMonitor(dataDirectory));
     DiskEpochRecord record = readDiskEpochs(dataDirectory);
-    assertThat(zooKeeper.start(record, new IncarnationFence(() -> record), _ -> true, _ -> false))
+    assertThat(
+            zooKeeper.start(
+                record, new IncarnationFence(() -> record), _ -> true, _ -> false, () -> {}))
         .isTrue();
     try {
       action.run();
@@ -251,7 +258,8 @@ final class TestEnsemble implements AutoCloseable {
 
   /** Removes from a stopped member's record the fields that release 0.2.0 did not store. */
   void downgradeDiskEpochs(int index) throws IOException {
-    updateDiskEpochs(index, record -> record.clearIdentity().clearSyncedZxid());
+    updateDiskEpochs(
+        index, record -> record.clearIdentity().clearSyncedZxid().clearHasVerifiedCommit());
   }
 
   /** Rewrites the record of a stopped member. */

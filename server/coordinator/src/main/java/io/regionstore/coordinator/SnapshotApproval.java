@@ -1,0 +1,88 @@
+package io.regionstore.coordinator;
+
+import io.regionstore.coordination.CoordinatorMessages.MemberStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+
+/**
+ * Decides whether a leader's snapshot may replace this member's tree.
+ *
+ * <p>A tree that diverged under release 0.3.0 or earlier can pass its own verification, and a copy
+ * of it would form a majority with its holder. A commit under a later release confirms a tree,
+ * because a quorum has compared its digest. Until then, a snapshot needs a majority of equal trees,
+ * unless empty disks and declarations of loss have left too few trees for one.
+ *
+ * <p>Confined to the event loop, except for {@link #awaitApproval}.
+ */
+final class SnapshotApproval {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+  private static final int MAX_POLL_COUNT = 100;
+  private static final String REFUSAL_REASON =
+      "it refuses the leader's snapshot, because no majority of coordinators has confirmed those"
+          + " records since the upgrade. Start the absent coordinators. If all run, move the"
+          + " directory of the one with wrong or unloadable records aside, or else that of another"
+          + " follower, and start that coordinator with an empty directory";
+
+  private final Ensemble ensemble;
+  private final DiskEpochFile diskEpochs;
+  private final PeerExchange peers;
+  private final RetirementEvidence retirementEvidence;
+  private volatile boolean isApproved;
+  private volatile boolean hasRefused;
+
+  SnapshotApproval(
+      Ensemble ensemble,
+      DiskEpochFile diskEpochs,
+      PeerExchange peers,
+      RetirementEvidence retirementEvidence) {
+    this.ensemble = ensemble;
+    this.diskEpochs = diskEpochs;
+    this.peers = peers;
+    this.retirementEvidence = retirementEvidence;
+  }
+
+  /** {@code hasVerifiedCommit} is this member's value of that field of {@link MemberStatus}. */
+  void updateApproval(boolean hasVerifiedCommit) {
+    isApproved =
+        hasVerifiedCommit
+            || ensemble.listPeerIndexes().stream()
+                .anyMatch(index -> hasReported(index, MemberStatus::getHasVerifiedCommit))
+            || countPeerTrees() <= ensemble.getQuorumPeerCount()
+            || retirementEvidence.isTreeConfirmedByMajority();
+    if (isApproved) {
+      hasRefused = false;
+    }
+  }
+
+  /** Blocks ZooKeeper's thread while the other followers synchronize, and throws at a timeout. */
+  void awaitApproval() throws IOException {
+    for (int count = 0; !isApproved; count++) {
+      if (count == MAX_POLL_COUNT) {
+        hasRefused = true;
+        throw new IOException("this coordinator joins no quorum: " + REFUSAL_REASON);
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+  }
+
+  Optional<String> findRefusalReason() {
+    return hasRefused ? Optional.of(REFUSAL_REASON) : Optional.empty();
+  }
+
+  /**
+   * Includes absent peers, and unloadable ones, which may have logged a diverged leader's digests.
+   */
+  private long countPeerTrees() {
+    return ensemble.listPeerIndexes().stream()
+        .filter(index -> !diskEpochs.isDeclaredLost(index))
+        .filter(index -> !hasReported(index, MemberStatus::getLacksData))
+        .count();
+  }
+
+  private boolean hasReported(int peerIndex, Predicate<MemberStatus> condition) {
+    return peers.findLastStatus(peerIndex).filter(condition).isPresent();
+  }
+}
