@@ -53,5 +53,5 @@ Admitting it without that makes the region's writes search its record for the le
 
 - An idle client's lookup keeps the order of a row's mutations, and needs no master. By the code, a lookup without news also refreshes the client's server list, so a client that writes every few minutes makes three calls for each write.
 - By the code, a late proof resets the ages of the unconfirmed steps. If it explains only part of a downtime, the 24 hours start again, which keeps cells.
-- 28 commands with a URL in place of a path or name failed and created nothing. Only `bench/run-scenarios --output` lacked the check.
+- 27 commands with a URL in place of a path or name failed and created nothing. Only `bench/run-scenarios --output` lacked the check.
 - `ClockHistoryTest` had lost its histories with suspends, which are back.
