@@ -53,8 +53,13 @@ check-mutants:
 test-start-host:
 	scripts/test-start-host $(report_time)
 
+# The two longest jobs divide their test classes among JVMs, which cannot share jqwik's database.
+test-testing/fault-test test-tools/cli: FORK_OPTIONS := \
+  -DforkCount=$(shell echo $$((1 + $(CORE_COUNT) / 24))) -Djqwik.database=
+
 $(MODULE_JOBS): test-%: build
-	$(call run_tests,$*,$(call get_test_pattern,$*)$(comma)!ClusterSimulationTest) $(report_time)
+	$(call run_tests,$*,$(call get_test_pattern,$*)$(comma)!ClusterSimulationTest) $(FORK_OPTIONS) \
+	  $(report_time)
 
 # This job saturates all cores, so it yields to the tests that run in real time. Stack traces take
 # a tenth of its time, and the replay of a failed seed has them.
