@@ -6,6 +6,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.net.URLConnection;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 
 /** Blocking plaintext queries of a local process. The result is empty if it does not respond. */
@@ -32,13 +33,13 @@ public final class ProcessQueries {
   }
 
   /** Returns the lines of {@code /metrics}. */
-  public static List<String> scrapeMetrics(ProcessStatus process) {
+  public static List<String> scrapeMetrics(ProcessStatus process, Duration timeout) {
     URI uri =
         URI.create("http://%s/metrics".formatted(process.role().getHttpAddress(process.address())));
     try {
       URLConnection connection = uri.toURL().openConnection();
-      connection.setConnectTimeout(TIMEOUT_MILLIS);
-      connection.setReadTimeout(TIMEOUT_MILLIS);
+      connection.setConnectTimeout(Math.toIntExact(timeout.toMillis()));
+      connection.setReadTimeout(Math.toIntExact(timeout.toMillis()));
       try (InputStream body = connection.getInputStream()) {
         return new String(body.readAllBytes(), StandardCharsets.UTF_8).lines().toList();
       }

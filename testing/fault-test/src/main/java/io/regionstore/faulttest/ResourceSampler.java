@@ -85,7 +85,7 @@ final class ResourceSampler {
     if (!process.role().hostsRegions()) {
       values.put(Resource.DISK_BYTES, measureSizeBytes(process.dataDirectory().toFile()));
     }
-    for (String line : ProcessQueries.scrapeMetrics(process)) {
+    for (String line : ProcessQueries.scrapeMetrics(process, Duration.ofMinutes(1))) {
       METRIC_PREFIXES.forEach(
           (resource, prefix) -> {
             if (line.startsWith(prefix)) {

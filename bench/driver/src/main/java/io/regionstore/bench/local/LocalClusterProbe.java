@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +44,8 @@ final class LocalClusterProbe implements ClusterProbe {
 
   @Override
   public double readLogBytes() {
-    return ProcessQueries.scrapeMetrics(cluster.getProcessStatus(LocalFault.REGION_SERVER_NAME))
+    return ProcessQueries.scrapeMetrics(
+            cluster.getProcessStatus(LocalFault.REGION_SERVER_NAME), Duration.ofSeconds(1))
         .stream()
         .filter(line -> line.startsWith(LOG_BYTES_PREFIX))
         .mapToDouble(line -> Double.parseDouble(line.substring(LOG_BYTES_PREFIX.length())))
