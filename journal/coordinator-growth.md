@@ -37,6 +37,17 @@ One run followed the manual on real processes with TLS, under `bench fleet --rat
 The 16 JVMs saturated their four CPUs: the restarts left no quorum for about 70 s, and all five members were ready after 99 s. The logs had many aborted TLS handshakes in that time, which deserves a run with enough CPUs.
 After the load, one original member moved and the other two stopped. The ten other processes, none restarted, then used only addresses that their files lacked: a table creation, a grant, a count and `check` succeeded.
 
+## Independent check
+
+A model that had written none of this code read it, and tried declarations of loss during a growth on coordinators in one JVM.
+
+**Two quorums.** One original member had the list of five, and the other two still served with the list of three. They rejected its calls, so they counted as absent, and both could be declared lost.
+The added members then voted without data, and the second quorum lacked a committed record. It takes two wrong declarations, through a process with the list of five.
+A member now responds to the probe before a declaration if the two lists differ only in length (`EnsembleGrowthTest#declaresNoMemberLostThatRunsWithShorterList`).
+Treating every rejection as a response would have prevented the declaration of a member whose address another cluster has taken.
+
+**Remains, by reasoning.** Two original members that are stopped or cut off when they are declared lost never learn of it while they keep the list of three, and still form a quorum.
+
 ## Untried
 
 - Shrinking from five members to three.

@@ -111,6 +111,13 @@ record Ensemble(List<Address> members, int ownIndex) {
         && !changedIndexes.contains(peerIndex);
   }
 
+  /** Returns whether one of the two lists is a proper prefix of the other, as during a growth. */
+  boolean differsOnlyInLength(List<Address> peerMembers) {
+    int commonCount = Math.min(members.size(), peerMembers.size());
+    return members.size() != peerMembers.size()
+        && members.subList(0, commonCount).equals(peerMembers.subList(0, commonCount));
+  }
+
   String formatMembers() {
     return members.stream().map(Address::toString).collect(Collectors.joining(","));
   }

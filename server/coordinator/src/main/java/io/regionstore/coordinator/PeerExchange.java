@@ -87,7 +87,8 @@ final class PeerExchange {
 
   /** Calls the peer now, and returns whether it responds. */
   CompletableFuture<Boolean> probePeer(int peerIndex) {
-    return sendStatus(peerIndex).handle((_, failure) -> failure == null);
+    return sendStatus(peerIndex, buildStatus().toBuilder().setIsProbe(true).build())
+        .handle((_, failure) -> failure == null);
   }
 
   /** Returns whether the peer has responded since this process started. */
@@ -217,7 +218,7 @@ final class PeerExchange {
   private void callPeer(Peer peer) {
     peer.isCallPending = true;
     long callNumber = ++callCount;
-    sendStatus(peer.index)
+    sendStatus(peer.index, buildStatus())
         .thenCompose(
             status ->
                 diskEpochs
@@ -233,9 +234,9 @@ final class PeerExchange {
             });
   }
 
-  private CompletableFuture<MemberStatus> sendStatus(int peerIndex) {
+  private CompletableFuture<MemberStatus> sendStatus(int peerIndex, MemberStatus status) {
     return transport.call(
-        ensemble.getTransportAddress(peerIndex), EXCHANGE_STATUS, buildStatus(), CALL_TIMEOUT);
+        ensemble.getTransportAddress(peerIndex), EXCHANGE_STATUS, status, CALL_TIMEOUT);
   }
 
   private void recordResponse(Peer peer, long callNumber, MemberStatus status) {
@@ -248,8 +249,12 @@ final class PeerExchange {
   }
 
   private CompletableFuture<MemberStatus> handleRequest(MemberStatus status) {
-    if (!ensemble.isCompatible(
-        Address.parseList(status.getCoordinators()), status.getMemberIndex())) {
+    List<Address> peerMembers = Address.parseList(status.getCoordinators());
+    // Two original members that were declared lost would keep a quorum beside that of five.
+    if (status.getIsProbe() && ensemble.differsOnlyInLength(peerMembers)) {
+      return CompletableFuture.completedFuture(MemberStatus.getDefaultInstance());
+    }
+    if (!ensemble.isCompatible(peerMembers, status.getMemberIndex())) {
       return Futures.fail(
           ErrorCode.INVALID_ARGUMENT,
           "the members disagree: coordinators=%s and coordinators=%s"

@@ -90,6 +90,35 @@ class EnsembleGrowthTest extends EnsembleFixture {
     assertThatThrownBy(() -> ensemble.startMembers(0)).hasMessageContaining("declared lost");
   }
 
+  @Test
+  void declaresNoMemberLostThatRunsWithShorterList() {
+    formEnsemble();
+    ensemble.setMemberCount(5);
+    ensemble.stopMembers(2);
+    ensemble.startMembers(2, 3, 4);
+    createRecord("/record");
+
+    assertThatThrownBy(() -> declareLost("member-0"))
+        .hasMessageContaining("responds, so it cannot be declared lost");
+
+    ensemble.stopMembers(0, 1);
+    ensemble.startMembers(0, 1);
+    assertAllHaveRecord(5);
+  }
+
+  @Test
+  void keepsRecordsWhenMemberIsDeclaredLostDuringGrowth() {
+    formEnsemble();
+    createRecordWithoutMemberZero();
+    ensemble.setMemberCount(5);
+    ensemble.startMembers(0, 3, 4);
+    declareLost("member-2");
+    assertNotServing(0, 3, 4);
+    ensemble.startMembers(1);
+    ensemble.waitUntilAllServe();
+    assertThat(ensemble.hasRecord(4, "/record")).isTrue();
+  }
+
   private void assertAllHaveRecord(int memberCount) {
     ensemble.waitUntilAllServe();
     assertThat(IntStream.range(0, memberCount))
