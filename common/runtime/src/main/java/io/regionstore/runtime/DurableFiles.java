@@ -65,7 +65,12 @@ public final class DurableFiles {
       Channels.newOutputStream(channel).write(content);
       channel.force(false);
     }
-    directoryCheck.checkDirectory();
+    try {
+      directoryCheck.checkDirectory();
+    } catch (IOException exception) {
+      Files.deleteIfExists(temporaryFile);
+      throw exception;
+    }
     Files.move(temporaryFile, file, ATOMIC_MOVE);
     syncDirectory(requireNonNull(file.toAbsolutePath().getParent()));
   }

@@ -55,7 +55,7 @@ class LateMountTest extends EnsembleFixture {
           });
     }
 
-    assertDisksAreUnchanged(expectedContents, DiskEpochFile.FILE_NAME + ".tmp");
+    assertDisksAreUnchanged(expectedContents);
   }
 
   @Test
@@ -108,15 +108,13 @@ class LateMountTest extends EnsembleFixture {
     return contentsByPath;
   }
 
-  private void assertDisksAreUnchanged(
-      Map<Path, ByteBuffer> expectedContents, String... ignoredFileNames) throws IOException {
+  private void assertDisksAreUnchanged(Map<Path, ByteBuffer> expectedContents) throws IOException {
     for (int index = 0; index < 3; index++) {
       ensemble.waitUntilUnready(index, DIRECTORY_ERROR);
     }
     assertNotServing(0, 1, 2);
     ensemble.stopMembers(0, 1, 2);
     Map<Path, ByteBuffer> contentsByPath = readAllFiles();
-    contentsByPath.keySet().removeIf(path -> Stream.of(ignoredFileNames).anyMatch(path::endsWith));
     assertThat(contentsByPath).isEqualTo(expectedContents);
     ensemble.replaceClient();
     ensemble.startMembers(0, 1, 2);
