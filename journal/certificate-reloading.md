@@ -26,5 +26,5 @@ These were compared by reading the libraries' sources and by reasoning. Nothing 
 
 ## Untried
 
-- Closing the open connections whose authority has been removed. It needs a hook in each of the four stacks, so after a theft the manual asks for a rolling restart.
+- Closing the open connections of servers whose authority has been removed, as is [done for clients](recheck-of-rights-and-limits.md). After a theft the manual asks for a rolling restart.
 - A metric of the earliest expiry among connected clients.

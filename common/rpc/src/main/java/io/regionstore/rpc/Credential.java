@@ -1,5 +1,6 @@
 package io.regionstore.rpc;
 
+import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -86,6 +87,16 @@ public final class Credential {
   /** Returns whether a server authority has signed {@code peerCertificate}. */
   public boolean isServerCertificate(X509Certificate peerCertificate) {
     return reloader.getContent().isServerCertificate(peerCertificate);
+  }
+
+  /** Returns whether one of the current authorities has signed {@code peerCertificate}. */
+  public boolean isTrustedCertificate(X509Certificate peerCertificate) {
+    return reloader.getContent().isTrustedCertificate(peerCertificate);
+  }
+
+  /** Closes {@code channel} once no current authority has signed {@code peerCertificate}. */
+  public void closeOnAuthorityRemoval(Channel channel, X509Certificate peerCertificate) {
+    reloader.getPeerConnections().addConnection(channel, peerCertificate);
   }
 
   /**

@@ -37,6 +37,11 @@ record CredentialContent(
     return serverAuthorities.stream().anyMatch(authority -> isSignedBy(peerCertificate, authority));
   }
 
+  boolean isTrustedCertificate(X509Certificate peerCertificate) {
+    return isServerCertificate(peerCertificate)
+        || clientAuthorities.stream().anyMatch(authority -> isSignedBy(peerCertificate, authority));
+  }
+
   Optional<String> findValidityError() {
     Instant now = Instant.now();
     Instant notBefore = certificate.getNotBefore().toInstant();

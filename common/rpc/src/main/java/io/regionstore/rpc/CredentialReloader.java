@@ -25,6 +25,8 @@ final class CredentialReloader {
 
   private final Path directory;
   private final AtomicBoolean isReading = new AtomicBoolean();
+  private final PeerConnections peerConnections =
+      new PeerConnections(certificate -> getContent().isTrustedCertificate(certificate));
   private volatile CredentialContent content;
   private volatile Consumer<X509Certificate> certificateCheck = certificate -> {};
   private volatile Optional<String> error = Optional.empty();
@@ -41,6 +43,10 @@ final class CredentialReloader {
 
   CredentialContent getContent() {
     return content;
+  }
+
+  PeerConnections getPeerConnections() {
+    return peerConnections;
   }
 
   Optional<String> findError() {
@@ -95,5 +101,6 @@ final class CredentialReloader {
         directory,
         newContent.certificate().getNotAfter().toInstant(),
         newContent.serverAuthorities().size());
+    peerConnections.closeUntrustedConnections();
   }
 }

@@ -165,7 +165,9 @@ public final class NettyRuntime implements AutoCloseable {
   public void listenWithTls(
       Address address, Credential credential, Function<X509Certificate, CallGuard> guardFactory) {
     bindPort(
-        address, new ServerTls(credential.buildContext(credential::configureServer), guardFactory));
+        address,
+        new ServerTls(
+            credential, credential.buildContext(credential::configureServer), guardFactory));
   }
 
   /** Makes outbound connections use mutual TLS. It must precede the first call. */

@@ -87,7 +87,7 @@ final class ServerConnection extends Connection {
       return;
     }
     if (handshake.isSuccess()) {
-      peerGuard = tls.createGuard(channel);
+      peerGuard = tls.admitPeer(channel);
       guard = peerGuard;
       writer.sendPreamble();
     } else if (handshake.cause() instanceof SSLException failure) {

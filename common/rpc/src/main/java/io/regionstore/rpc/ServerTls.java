@@ -10,11 +10,16 @@ import java.util.function.Function;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
 /** TLS on accepted connections. */
-record ServerTls(SslContext context, Function<X509Certificate, CallGuard> guardFactory) {
+record ServerTls(
+    Credential credential, SslContext context, Function<X509Certificate, CallGuard> guardFactory) {
   /** Returns the guard for the peer of {@code channel}, whose handshake has succeeded. */
-  CallGuard createGuard(Channel channel) throws SSLPeerUnverifiedException {
+  CallGuard admitPeer(Channel channel) throws SSLPeerUnverifiedException {
     SslHandler handler = requireNonNull(channel.pipeline().get(SslHandler.class));
-    return guardFactory.apply(
-        (X509Certificate) handler.engine().getSession().getPeerCertificates()[0]);
+    var certificate = (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
+    // A renewed server keeps its connections, so a close would fail the cluster's own calls.
+    if (!credential.isServerCertificate(certificate)) {
+      credential.closeOnAuthorityRemoval(channel, certificate);
+    }
+    return guardFactory.apply(certificate);
   }
 }

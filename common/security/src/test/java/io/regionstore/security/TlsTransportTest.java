@@ -40,6 +40,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -307,6 +308,30 @@ class TlsTransportTest {
   }
 
   @Test
+  void closesConnectionOfClientWhoseAuthorityIsRemoved() throws IOException {
+    Address server = startServer(serverCredential);
+    NettyRuntime oldClient = connectWithCopy(directory.getClientDirectory("admin"), server);
+
+    replaceAuthorities();
+
+    awaitRejection(oldClient, server);
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void closesConnectionOfServerWhoseAuthorityIsRemoved() throws IOException {
+    Address server = startServer(serverCredential);
+    NettyRuntime oldClient = connectWithCopy(directory.getClientDirectory("admin"), server);
+    NettyRuntime oldServer = connectWithCopy(directory.getServerDirectory(HOST), server);
+
+    replaceAuthorities();
+    awaitRejection(oldClient, server);
+
+    Throwable failure = catchThrowable(() -> sendEcho(oldServer, server, "after"));
+    assertThatThrownBy(() -> assertThat(failure).isNotNull()).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
   void rejectsReplacementStepsOutOfOrder() throws IOException {
     var replacement = new AuthorityReplacement(directory);
     assertThatThrownBy(replacement::switchAuthorities).hasMessageContaining("step is 'prepare'");
@@ -359,6 +384,39 @@ class TlsTransportTest {
     var newDirectory = new SecurityDirectory(root.resolve(name));
     newDirectory.initialize(List.of(HOST), VALIDITY);
     return newDirectory;
+  }
+
+  /** No replacement renews the copy of {@code credentialDirectory}. */
+  private NettyRuntime connectWithCopy(Path credentialDirectory, Address server)
+      throws IOException {
+    Path copyDirectory = Files.createTempDirectory(root, "credential");
+    try (Stream<Path> files = Files.list(credentialDirectory)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, copyDirectory.resolve(file.getFileName()));
+      }
+    }
+    NettyRuntime runtime = createRuntime();
+    runtime.callWithTls(Credential.load(copyDirectory));
+    sendEcho(runtime, server, "before");
+    return runtime;
+  }
+
+  private void replaceAuthorities() throws IOException {
+    var replacement = new AuthorityReplacement(directory);
+    replacement.prepareReplacement();
+    replacement.switchAuthorities();
+    replacement.finishReplacement();
+    // A server's outbound transport triggers its reloads.
+    createRuntime().callWithTls(serverCredential);
+  }
+
+  private static void awaitRejection(NettyRuntime client, Address server) {
+    await()
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(() -> sendEcho(client, server, "after"))
+                    .extracting(StoreException::getCode)
+                    .isEqualTo(ErrorCode.UNAUTHENTICATED));
   }
 
   private void assertRejection(Credential credential, Address server, String expectedText) {

@@ -47,7 +47,7 @@ final class CallerInterceptor extends ServerTransportFilter implements ServerInt
   /** Identifies the peer once per connection, after its handshake. */
   @Override
   public Attributes transportReady(Attributes connection) {
-    return connection.toBuilder().set(CONNECTION_CALLER, identifyPeer(connection)).build();
+    return connection.toBuilder().set(CONNECTION_CALLER, admitPeer(connection)).build();
   }
 
   @Override
@@ -57,14 +57,16 @@ final class CallerInterceptor extends ServerTransportFilter implements ServerInt
         Context.current().withValue(CURRENT_CALLER, getCaller(call)), call, headers, next);
   }
 
-  private CallerIdentity identifyPeer(Attributes connection) {
+  private CallerIdentity admitPeer(Attributes connection) {
     if (credential == null) {
       return CallerIdentity.SELF;
     }
     SSLSession session = requireNonNull(connection.get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
     try {
-      return CertificateNames.identifyPeer(
-          credential, (X509Certificate) session.getPeerCertificates()[0]);
+      var certificate = (X509Certificate) session.getPeerCertificates()[0];
+      credential.closeOnAuthorityRemoval(
+          requireNonNull(connection.get(ConnectionPinger.ATTRIBUTE)).getChannel(), certificate);
+      return CertificateNames.identifyPeer(credential, certificate);
     } catch (SSLPeerUnverifiedException impossible) {
       throw new IllegalStateException("the handshake required no client certificate", impossible);
     }

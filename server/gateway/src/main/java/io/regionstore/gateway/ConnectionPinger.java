@@ -40,6 +40,10 @@ final class ConnectionPinger extends Http2FrameListenerDecorator {
     this.handler = handler;
   }
 
+  Channel getChannel() {
+    return context.channel();
+  }
+
   /** The result completes with the client's response. Cancel it when it is no longer awaited. */
   @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the connection.
   CompletableFuture<Void> sendPing() {

@@ -58,6 +58,11 @@ final class HttpSecurity {
     }
     try {
       var certificate = (X509Certificate) exchange.getSSLSession().getPeerCertificates()[0];
+      if (!accessControl.getCredential().isTrustedCertificate(certificate)) {
+        // A renewed client presents its new certificate only on a new connection.
+        exchange.getResponseHeaders().set("Connection", "close");
+        return Optional.of(Response.ofText(401, "the certificate's authority has been removed"));
+      }
       Caller caller = accessControl.identifyCaller(certificate);
       // No change of rights waits for this port. Without a majority of the coordinators, the last
       // policy applies.

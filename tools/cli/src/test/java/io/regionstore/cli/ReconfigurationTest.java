@@ -1,11 +1,13 @@
 package io.regionstore.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.bigtable.admin.v2.BigtableTableAdminGrpc;
 import com.google.bigtable.admin.v2.ListTablesRequest;
+import io.grpc.Channel;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.Table;
 import io.regionstore.launcher.ProcessStatus;
@@ -166,23 +168,43 @@ class ReconfigurationTest {
   }
 
   @Test
-  void replacesAuthoritiesWithoutRestart(@TempDir Path oldAdminDirectory) throws IOException {
+  void replacesAuthoritiesWithoutRestart(@TempDir Path oldAdminDirectory) throws Exception {
     Path adminDirectory = cluster.getClientDirectory("admin");
     Files.copy(
         adminDirectory.resolve(Credential.IDENTITY_FILE_NAME),
         oldAdminDirectory.resolve(Credential.IDENTITY_FILE_NAME));
     List<OptionalLong> expectedPids = listPids();
 
-    for (String step : List.of("prepare", "switch", "finish")) {
-      CommandResult.execute(
-              "security replace-authorities " + step,
-              "--directory",
-              directory.resolve("security").toString())
-          .expectSuccess();
-      Credential expected = Credential.load(cluster.getServerDirectory());
-      await()
-          .atMost(SecureTestCluster.TIMEOUT)
-          .untilAsserted(() -> assertEveryProcessUses(expected));
+    Credential oldAdmin = Credential.load(adminDirectory);
+    HttpRequest metricsRequest =
+        HttpRequest.newBuilder(URI.create(cluster.getProcesses().formatConsoleUrl() + "metrics"))
+            .build();
+    try (var httpClient =
+        HttpClient.newBuilder()
+            .sslContext(oldAdmin.buildJdkContext(oldAdmin::configureClient))
+            .build()) {
+      Callable<Boolean> canReadMetrics =
+          () ->
+              httpClient
+                  .sendAsync(metricsRequest, HttpResponse.BodyHandlers.discarding())
+                  .handle((response, _) -> response != null && response.statusCode() == 200)
+                  .join();
+      assertThat(canReadMetrics.call()).isTrue();
+      // Neither of these two clients reloads its files.
+      cluster.callGateway(
+          "admin",
+          channel -> {
+            for (String step : List.of("prepare", "switch", "finish")) {
+              assertListsTables(channel);
+              runReplacementStep(step);
+            }
+            await()
+                .untilAsserted(
+                    () ->
+                        assertThatThrownBy(() -> assertListsTables(channel))
+                            .hasMessageStartingWith("UNAVAILABLE"));
+          });
+      assertThat(canReadMetrics.call()).isFalse();
     }
 
     assertThat(listPids()).isEqualTo(expectedPids);
@@ -192,23 +214,29 @@ class ReconfigurationTest {
     cluster
         .executeWithCredential(oldAdminDirectory.toString(), "table list")
         .expectError(1, "did not accept");
-    cluster.callGateway(
-        "admin",
-        channel ->
-            assertThat(
-                    BigtableTableAdminGrpc.newBlockingStub(channel)
-                        .listTables(
-                            ListTablesRequest.newBuilder()
-                                .setParent("projects/p/instances/i")
-                                .build())
-                        .getTablesList())
-                .isNotEmpty());
+    cluster.callGateway("admin", ReconfigurationTest::assertListsTables);
     // These open new connections to the other coordinators' client, election and quorum ports.
     for (String name : List.of("file-server-1", "coordinator-1")) {
       cluster.getProcesses().signalProcess(name, Signal.KILL);
       cluster.getProcesses().startProcess(name);
       execute("node check-stop --wait 3m " + name.replace('1', '2')).expectSuccess();
     }
+  }
+
+  private static void runReplacementStep(String step) {
+    CommandResult.execute(
+            "security replace-authorities " + step,
+            "--directory",
+            directory.resolve("security").toString())
+        .expectSuccess();
+    Credential expected = Credential.load(cluster.getServerDirectory());
+    await().atMost(SecureTestCluster.TIMEOUT).untilAsserted(() -> assertEveryProcessUses(expected));
+  }
+
+  private static void assertListsTables(Channel channel) {
+    var request = ListTablesRequest.newBuilder().setParent("projects/p/instances/i").build();
+    assertThat(BigtableTableAdminGrpc.newBlockingStub(channel).listTables(request).getTablesList())
+        .isNotEmpty();
   }
 
   private static void assertEveryProcessUses(Credential expected)
