@@ -97,6 +97,30 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [checks-of-0.2](checks-of-0.2.md) | The results of all independent checks before release 0.2.0 |
 | [benchmark-design](benchmark-design.md) | Checking every answer at full load, and driving HBase with the same code |
 | [baseline](baseline.md) | The first complete run, with which later measurements are compared |
+| [backup-jobs](backup-jobs.md) | Backups as cluster jobs |
+| [bulk-load](bulk-load.md) | Bulk load |
+| [certificate-reloading](certificate-reloading.md) | Reloading certificates |
+| [clock-regression-search](clock-regression-search.md) | A search for clock errors that are harmless only in 0.3.0 |
+| [clock-rule-comparison](clock-rule-comparison.md) | A comparison of the clock rules with those of 0.3.0 |
+| [confirmed-time](confirmed-time.md) | Proved downtimes and a confirmation replace pending clock steps |
+| [coordinator-copy-votes-beside-its-original](coordinator-copy-votes-beside-its-original.md) | A coordinator on a copied directory voted beside its original |
+| [coordinator-growth](coordinator-growth.md) | Growing the ensemble, and learning its addresses |
+| [data-tools-test](data-tools-test.md) | A test of backup jobs and connectors |
+| [diverged-coordinator-keeps-its-data](diverged-coordinator-keeps-its-data.md) | A diverged leader replaced the data of the other coordinators |
+| [failover-measurement](failover-measurement.md) | Measuring failover and overload |
+| [feature-levels](feature-levels.md) | Feature levels and rolling restarts |
+| [history-and-coordinator-check](history-and-coordinator-check.md) | Independent check of histories and coordinators |
+| [import-forms](import-forms.md) | Forms of real telemetry files, and URLs as paths |
+| [independent-test-of-rights-and-upgrades](independent-test-of-rights-and-upgrades.md) | An independent test of rights, restarts and live settings |
+| [kafka-sink](kafka-sink.md) | The Kafka Connect sink |
+| [live-settings](live-settings.md) | Cluster-wide live settings |
+| [old-clients](old-clients.md) | Clients of 0.1.0 and 0.2.0 are rejected |
+| [older-coordinators-halt-the-cluster](older-coordinators-halt-the-cluster.md) | A file server that found older coordinators stopped only itself |
+| [package-order](package-order.md) | Ordered packages |
+| [rate-limits](rate-limits.md) | Rate limits and metrics per table |
+| [rights-in-the-servers](rights-in-the-servers.md) | The servers enforce the rights of a gateway's clients |
+| [spark-source](spark-source.md) | The Spark data source |
+| [timestamp-units](timestamp-units.md) | Timestamps in a wrong unit |
 
 ## Bugs
 
