@@ -121,6 +121,8 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [rights-in-the-servers](rights-in-the-servers.md) | The servers enforce the rights of a gateway's clients |
 | [spark-source](spark-source.md) | The Spark data source |
 | [timestamp-units](timestamp-units.md) | Timestamps in a wrong unit |
+| [cost-of-time-and-rights-redesigns](cost-of-time-and-rights-redesigns.md) | The cost of the redesigns of time, rights and coordinators |
+| [recheck-of-rights-and-limits](recheck-of-rights-and-limits.md) | A second test of rights, and a test of rate limits |
 
 ## Bugs
 
