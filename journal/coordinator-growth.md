@@ -46,7 +46,15 @@ The added members then voted without data, and the second quorum lacked a commit
 A member now responds to the probe before a declaration if the two lists differ only in length (`EnsembleGrowthTest#declaresNoMemberLostThatRunsWithShorterList`).
 Treating every rejection as a response would have prevented the declaration of a member whose address another cluster has taken.
 
-**Remains, by reasoning.** Two original members that are stopped or cut off when they are declared lost never learn of it while they keep the list of three, and still form a quorum.
+**Two quorums again.** Two original members that are stopped or cut off when they are declared lost never learn of it while they keep the list of three, and still formed a quorum.
+Two rules now hold until an added member is admitted:
+
+- `declare-lost` refuses a second original member (`#refusesDeclarationOfSecondOriginalMemberDuringGrowth`).
+- No member votes without data while two of its original peers are declared lost (`#formsNoSecondQuorumAfterDeclarationsOfTwoOriginalMembers`).
+  The refusal alone is not enough: two concurrent commands, or commands on two sides of a partition, both pass the validation.
+
+A vote without data also waits until all remaining peers have stored the declaration. Otherwise, by reasoning, one of them could stop just before, return to the list of three, and serve with the declared member.
+Refusing every declaration during a growth was rejected: one declaration is safe, and completes a growth during which a disk is lost.
 
 ## Untried
 

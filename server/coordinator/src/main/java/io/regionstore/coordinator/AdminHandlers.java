@@ -46,6 +46,13 @@ record AdminHandlers(Ensemble ensemble, DiskEpochFile diskEpochs, PeerExchange p
                   ("no majority of coordinators would remain without %1$s, which may hold the only copy of records: the lost %2$s must first rejoin."
                           + " Start %1$s. If its disk is lost too, start it with an empty directory, which discards those records")
                       .formatted(diskEpochs.getMemberName(peerIndex), otherLostNames));
+              checkArgument(
+                  !EnsembleGrowth.canFormOriginalQuorum(
+                      diskEpochs.getRecord(),
+                      index -> index == peerIndex || diskEpochs.isDeclaredLost(index)),
+                  ("no added coordinator has joined yet, so %1$s and the lost %2$s could form a second quorum with the list of three."
+                          + " Start %1$s with the list of five. If its disk is lost too, start it with an empty directory")
+                      .formatted(diskEpochs.getMemberName(peerIndex), otherLostNames));
               return Empty.getDefaultInstance();
             });
   }

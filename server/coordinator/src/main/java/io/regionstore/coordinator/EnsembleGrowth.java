@@ -4,6 +4,8 @@ import io.regionstore.coordination.CoordinatorMessages.DiskEpochRecord;
 import io.regionstore.runtime.StoreException;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Adapts a member's record to a longer or shorter setting {@code coordinators}.
@@ -16,7 +18,29 @@ final class EnsembleGrowth {
   /** Above the epoch of an empty disk. An admitted member has a higher one. */
   private static final long ADDED_MEMBER_DISK_EPOCH = 1;
 
+  private static final int ORIGINAL_MEMBER_COUNT = 3;
+
   private EnsembleGrowth() {}
+
+  /**
+   * Returns whether no added member has been admitted, and the members whose index matches {@code
+   * isLost} are a majority of the original ones. These may still have the list of three, with which
+   * they never learn of their declarations.
+   */
+  static boolean canFormOriginalQuorum(DiskEpochRecord record, IntPredicate isLost) {
+    int memberCount = record.getKnownDiskEpochsCount();
+    return memberCount > ORIGINAL_MEMBER_COUNT
+        && IntStream.range(ORIGINAL_MEMBER_COUNT, memberCount)
+            .noneMatch(index -> isKnownAsAdmitted(record, index))
+        && IntStream.range(0, ORIGINAL_MEMBER_COUNT).filter(isLost).count()
+            > ORIGINAL_MEMBER_COUNT / 2;
+  }
+
+  private static boolean isKnownAsAdmitted(DiskEpochRecord record, int index) {
+    long diskEpoch = record.getKnownDiskEpochs(index);
+    return record.containsKnownIncarnations(index)
+        || (diskEpoch > ADDED_MEMBER_DISK_EPOCH && !DiskEpochFile.isLostDiskEpoch(diskEpoch));
+  }
 
   /** Throws {@code INVALID_ARGUMENT} if a change to {@code memberCount} could lose records. */
   static void resizeRecord(DiskEpochRecord.Builder record, int memberCount) {

@@ -60,7 +60,8 @@ record RestartEvidence(
 
   /**
    * Returns whether a declaration has left some peers with data, but too few for a quorum. A member
-   * with an old disk would then wait for the lost member forever.
+   * with an old disk would then wait for the lost member forever. Those peers must have stored the
+   * declaration, so that none of them serves with the lost member's data again.
    */
   boolean isEmptyVoterRequired() {
     List<Optional<LogPosition>> positions =
@@ -69,14 +70,29 @@ record RestartEvidence(
             .map(peers::findCurrentStatus)
             .map(
                 status ->
-                    status.filter(MemberStatus::hasLogPosition).map(MemberStatus::getLogPosition))
+                    status
+                        .filter(this::hasAllDeclarations)
+                        .filter(MemberStatus::hasLogPosition)
+                        .map(MemberStatus::getLogPosition))
             .toList();
     long voterCount =
         positions.stream().flatMap(Optional::stream).filter(end -> end.getEpoch() > 0).count();
     return !diskEpochs.listLostPeers().isEmpty()
+        && !canLostPeersFormQuorum()
         && positions.stream().allMatch(Optional::isPresent)
         && voterCount > 0
         && voterCount <= ensemble.getQuorumPeerCount();
+  }
+
+  private boolean hasAllDeclarations(MemberStatus status) {
+    return diskEpochs.listLostPeers().stream()
+        .allMatch(index -> DiskEpochFile.isLostDiskEpoch(status.getKnownDiskEpochs(index)));
+  }
+
+  /** A member does not count itself, since it runs with the list of five. */
+  private boolean canLostPeersFormQuorum() {
+    return EnsembleGrowth.canFormOriginalQuorum(
+        diskEpochs.getRecord(), diskEpochs.listLostPeers()::contains);
   }
 
   private boolean intersectsEveryQuorum(IntPredicate isCounted) {

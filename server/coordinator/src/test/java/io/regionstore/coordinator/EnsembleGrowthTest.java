@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.coordination.CoordinatorMessages.PinRecord;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -117,6 +118,41 @@ class EnsembleGrowthTest extends EnsembleFixture {
     ensemble.startMembers(1);
     ensemble.waitUntilAllServe();
     assertThat(ensemble.hasRecord(4, "/record")).isTrue();
+  }
+
+  @Test
+  void refusesDeclarationOfSecondOriginalMemberDuringGrowth() {
+    formEnsemble();
+    stopAndExclude(2);
+    createRecord("/record");
+    ensemble.stopMembers(0, 1);
+    ensemble.setMemberCount(5);
+    ensemble.startMembers(2, 3, 4);
+    declareLost("member-0");
+
+    assertThatThrownBy(() -> declareLost("member-1"))
+        .hasMessageContaining("could form a second quorum");
+
+    ensemble.startMembers(1);
+    ensemble.waitUntilAllServe();
+    ensemble.stopMembers(1);
+    declareLost("member-1");
+    assertThat(ensemble.hasRecord(4, "/record")).isTrue();
+  }
+
+  /** Concurrent commands, or commands on two sides of a partition, each pass the validation. */
+  @Test
+  void formsNoSecondQuorumAfterDeclarationsOfTwoOriginalMembers() throws IOException {
+    formEnsemble();
+    ensemble.stopMembers(2);
+    ensemble.setMemberCount(5);
+    ensemble.updateDiskEpochFile(
+        2, file -> file.declareLost(0).thenCompose(_ -> file.declareLost(1)));
+
+    ensemble.startMembers(2, 3, 4);
+
+    createRecord("/record");
+    assertNotServingFor(Duration.ofSeconds(4), 2, 3, 4);
   }
 
   private void assertAllHaveRecord(int memberCount) {
