@@ -54,3 +54,8 @@ While the third has data, the ensemble therefore stops. Once it is empty, old or
 
 **Cost.** Before that first commit, a healthy ensemble also stops if a member needs a snapshot and no majority can synchronize without one. With three members, the third is then absent, is unloadable, or needs a snapshot too.
 The operator starts it, or empties its directory. `copiesUnconfirmedTreeOnlyAfterUnloadableDiskIsEmptied` runs that.
+
+**An approval must precede the connection.** `copiesNoDivergedDiskWithLongestLog` failed once on a busy machine, with the record missing on all three members.
+The lagging member waited up to 1 s for an approval with the diverged leader's snapshot in its socket buffer. Within that second the leader was stopped and restarted with an empty disk,
+which left too few trees to compare and so approved the buffered snapshot. A wait of 8 s reproduced it, once the third member had stopped earlier.
+The approval is now sampled before each connection, and a member that had to wait reconnects. Counting the sender as a tree was rejected: the two other reasons for an approval have the same race.

@@ -393,7 +393,7 @@ final class DiskGuard {
                     fence,
                     index -> isApprovedLeader.test(index),
                     this::isExcluded,
-                    snapshotApproval::awaitApproval))
+                    snapshotApproval::createCheck))
         .thenAccept(
             isLoaded -> {
               isLoadRetryable = !isLoaded;

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.PurgeTxnLog;
@@ -277,7 +278,7 @@ final class EmbeddedZooKeeper {
       IncarnationFence fence,
       IntPredicate isApprovedLeader,
       IntPredicate isExcluded,
-      DiskTask snapshotCheck)
+      Supplier<DiskTask> snapshotCheckFactory)
       throws IOException {
     DurableZooKeeperFiles files = openFiles();
     try {
@@ -295,7 +296,7 @@ final class EmbeddedZooKeeper {
             fence,
             isApprovedLeader,
             isExcluded,
-            snapshotCheck);
+            snapshotCheckFactory);
     configurePeer(newPeer);
     try {
       newPeer.start();

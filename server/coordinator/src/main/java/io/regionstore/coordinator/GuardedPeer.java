@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.KeeperException.NoNodeException;
 import org.apache.zookeeper.Watcher;
@@ -38,6 +39,8 @@ final class GuardedPeer extends QuorumPeer {
   private final VerifiedDatabase database;
   private final IntPredicate isApprovedLeader;
   private final IntPredicate isExcluded;
+  private final Supplier<DiskTask> snapshotCheckFactory;
+  private volatile DiskTask snapshotCheck;
   private final Object shutdownLock = new Object();
   private boolean isShutDown;
   private volatile @Nullable InetSocketAddress quorumListenAddress;
@@ -48,8 +51,8 @@ final class GuardedPeer extends QuorumPeer {
 
   /**
    * ZooKeeper's threads call both predicates with a member index. This member neither leads nor
-   * follows a member with {@code isExcluded}. {@code snapshotCheck} implements {@link
-   * VerifiedDatabase#checkTreeReplacement}.
+   * follows a member with {@code isExcluded}. {@code snapshotCheckFactory} supplies {@link
+   * VerifiedDatabase#checkTreeReplacement} before each connection to a leader.
    */
   GuardedPeer(
       DurableZooKeeperFiles files,
@@ -58,13 +61,15 @@ final class GuardedPeer extends QuorumPeer {
       IncarnationFence fence,
       IntPredicate isApprovedLeader,
       IntPredicate isExcluded,
-      DiskTask snapshotCheck)
+      Supplier<DiskTask> snapshotCheckFactory)
       throws SaslException {
     this.files = files;
     this.ensemble = ensemble;
     this.fence = fence;
     this.isApprovedLeader = isApprovedLeader.and(isExcluded.negate());
     this.isExcluded = isExcluded;
+    this.snapshotCheckFactory = snapshotCheckFactory;
+    this.snapshotCheck = snapshotCheckFactory.get();
     database =
         new VerifiedDatabase(files, clusterId) {
           @Override
@@ -336,6 +341,7 @@ final class GuardedPeer extends QuorumPeer {
   @Override
   protected synchronized void setFollower(@Nullable Follower newFollower) {
     fence.removeConnection(this);
+    snapshotCheck = snapshotCheckFactory.get();
     if (newFollower == null && getSyncMode() == SyncMode.TRUNC) {
       database.clear();
     }

@@ -1,6 +1,7 @@
 package io.regionstore.coordinator;
 
 import io.regionstore.coordination.CoordinatorMessages.MemberStatus;
+import io.regionstore.coordination.DiskTasks.DiskTask;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -15,7 +16,7 @@ import java.util.function.Predicate;
  * because a quorum has compared its digest. Until then, a snapshot needs a majority of equal trees,
  * unless empty disks and declarations of loss have left too few trees for one.
  *
- * <p>Confined to the event loop, except for {@link #awaitApproval}.
+ * <p>Confined to the event loop, except for {@link #createCheck}.
  */
 final class SnapshotApproval {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
@@ -57,8 +58,16 @@ final class SnapshotApproval {
     }
   }
 
-  /** Blocks ZooKeeper's thread while the other followers synchronize, and throws at a timeout. */
-  void awaitApproval() throws IOException {
+  /**
+   * Returns the check for the snapshot of the next connection. An approval covers only connections
+   * that follow it: an earlier snapshot may come from the disk whose removal caused the approval.
+   */
+  DiskTask createCheck() {
+    return isApproved ? () -> {} : this::refuseSnapshot;
+  }
+
+  /** Keeps the connection, and so the leader's term, while the other followers synchronize. */
+  private void refuseSnapshot() throws IOException {
     for (int count = 0; !isApproved; count++) {
       if (count == MAX_POLL_COUNT) {
         hasRefused = true;
@@ -66,6 +75,7 @@ final class SnapshotApproval {
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
+    throw new IOException("the snapshot precedes its approval, so this coordinator reconnects");
   }
 
   Optional<String> findRefusalReason() {

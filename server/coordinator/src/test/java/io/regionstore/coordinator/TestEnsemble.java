@@ -211,7 +211,7 @@ final class TestEnsemble implements AutoCloseable {
     DiskEpochRecord record = readDiskEpochs(dataDirectory);
     assertThat(
             zooKeeper.start(
-                record, new IncarnationFence(() -> record), _ -> true, _ -> false, () -> {}))
+                record, new IncarnationFence(() -> record), _ -> true, _ -> false, () -> () -> {}))
         .isTrue();
     try {
       action.run();
