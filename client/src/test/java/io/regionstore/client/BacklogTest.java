@@ -77,6 +77,54 @@ class BacklogTest extends SimulatedClientTest {
     awaitWithinMillis(Futures.awaitAll(writes), 500);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sendsBacklogToSuccessorAtOnceInSmallRequestsOldestFirst(boolean isPaused) {
+    int regionCount = 4;
+    IntStream.range(1, regionCount).forEach(index -> cluster.splitRegion(formatKey(index)));
+    writeRows(regionCount);
+    if (isPaused) {
+      firstServer.process.pause();
+    } else {
+      firstServer.process.kill();
+    }
+    var writes = new ArrayList<CompletableFuture<Void>>();
+    var completedIndexes = new ArrayList<Integer>();
+    for (int index : IntStream.range(0, 200).toArray()) {
+      writes.add(
+          putValue(formatKey(index % regionCount) + index, "x".repeat(2 << 10))
+              .thenRun(() -> completedIndexes.add(index)));
+      runForMillis(1);
+    }
+
+    IntStream.range(0, regionCount).forEach(index -> cluster.moveRegion(formatKey(index), 1));
+
+    awaitWithinMillis(Futures.awaitAll(writes), 40);
+    // A lookup omits the regions below its key, which follow one round trip later.
+    assertThat(completedIndexes).filteredOn(index -> index % regionCount == 0).isSorted();
+    assertThat(cluster.servers.get(1).writeRequests)
+        .allMatch(request -> request.length() < DataMethods.LARGE_WRITE_BYTES);
+  }
+
+  @Test
+  void retriesBulkWriteInLargeRequests() {
+    writeRows(1);
+    firstServer.writeRequests.clear();
+    firstServer.rejectionInjector =
+        key -> firstServer.writeRequests.size() == 1 ? Rejection.Reason.STALE_SCHEMA : null;
+
+    await(
+            table.mutateBatch(
+                IntStream.range(0, 100)
+                    .mapToObj(index -> createMutation(formatKey(index), "x".repeat(2 << 10)))
+                    .toList()))
+        .throwIfFailed();
+
+    assertThat(firstServer.writeRequests)
+        .hasSize(2)
+        .allMatch(request -> request.length() >= DataMethods.LARGE_WRITE_BYTES);
+  }
+
   private List<CompletableFuture<Void>> startLargeWrites() {
     var writes = new ArrayList<CompletableFuture<Void>>();
     for (int index = 0; index < WRITE_COUNT; index++) {

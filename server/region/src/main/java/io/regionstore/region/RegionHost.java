@@ -40,7 +40,7 @@ import io.regionstore.protocol.WriteResponse;
 import io.regionstore.region.commit.CommitQueue;
 import io.regionstore.region.commit.JobCommitter;
 import io.regionstore.region.commit.MetadataCommitter;
-import io.regionstore.region.core.DeferredRejections;
+import io.regionstore.region.core.HeldRequests;
 import io.regionstore.region.core.HostContext;
 import io.regionstore.region.core.ProcessBudgets;
 import io.regionstore.region.core.Region;
@@ -149,8 +149,8 @@ public final class RegionHost {
             new RequestStatistics(process.environment().getEventLoop(), log.getLogId()),
             new ArrayList<>());
 
-    var deferredRejections = new DeferredRejections(process.environment().getEventLoop());
-    var router = new RequestRouter(host, process.address(), deferredRejections);
+    var heldRequests = new HeldRequests(process.environment().getEventLoop());
+    var router = new RequestRouter(host, process.address(), heldRequests);
     var spillSpace = new SpillSpace(fileService, cluster);
     var admission = new WriteAdmission(host, spillSpace);
     var applier = new RowApplier(host, admission);
@@ -191,7 +191,7 @@ public final class RegionHost {
             commitQueue,
             new LogReplayer(host, logService, flusher, jobCommitter),
             flusher,
-            deferredRejections);
+            heldRequests);
     releaser = new RegionReleaser(host, process.transport(), flusher, commitQueue);
     acceptor = new RegionAcceptor(host, opener, commitQueue);
 

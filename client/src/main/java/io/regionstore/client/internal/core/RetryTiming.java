@@ -19,7 +19,7 @@ public final class RetryTiming {
   /** The longest backoff from an overloaded server. */
   public static final long MAX_OVERLOAD_BACKOFF_NANOS = Duration.ofMillis(250).toNanos();
 
-  /** The time without progress after which the client asks other servers about the owner. */
+  /** The time without progress after which a server or region counts as unavailable. */
   public static final long STALL_THRESHOLD_NANOS = Duration.ofMillis(300).toNanos();
 
   private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(1).toNanos();

@@ -66,6 +66,9 @@ public final class CallTracker {
 
   private static final String REROUTE_CAUSE = "the previous owner did not respond";
 
+  /** Below the master's failure timeout, so that lookups are running when it reassigns regions. */
+  private static final long OWNER_CHECK_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+
   /** Bounds the work of one check on operations that stay with their server. */
   private static final int MAX_CHECKED_OPERATIONS_PER_SERVER = 1_024;
 
@@ -107,6 +110,7 @@ public final class CallTracker {
     var call = new Call<>(server, nowNanos, operations, payloadBytes);
     for (O operation : operations) {
       operation.call = call;
+      operation.wasSentAsBulk |= method.trafficClass() == TrafficClass.LARGE_WRITE;
     }
     ServerCalls serverCalls = callsByServer.computeIfAbsent(server, address -> new ServerCalls());
     if (serverCalls.calls.isEmpty()) {
@@ -197,8 +201,12 @@ public final class CallTracker {
     return false;
   }
 
-  /** Runs periodically while the table has unfinished operations. */
-  void rerouteStalledCalls() {
+  /**
+   * Runs periodically while the table has unfinished operations, and after a lookup with a change.
+   *
+   * @return whether a server is unresponsive
+   */
+  boolean rerouteStalledCalls() {
     callsByServer
         .values()
         .removeIf(
@@ -206,7 +214,14 @@ public final class CallTracker {
                 serverCalls.calls.isEmpty()
                     && context.timing.getElapsedNanos(serverCalls.unresponsiveSinceNanos)
                         > WINDOW_RETENTION.toNanos());
-    List.copyOf(callsByServer.values()).forEach(this::checkNextCalls);
+    boolean hasUnresponsiveServer = false;
+    for (ServerCalls serverCalls : List.copyOf(callsByServer.values())) {
+      boolean isUnresponsive =
+          !serverCalls.calls.isEmpty() && needsOwnerCheck(serverCalls.unresponsiveSinceNanos);
+      checkNextCalls(serverCalls, isUnresponsive);
+      hasUnresponsiveServer |= isUnresponsive;
+    }
+    return hasUnresponsiveServer;
   }
 
   /** A request has one timeout, which must not exceed the deadline of any of its callers. */
@@ -231,8 +246,7 @@ public final class CallTracker {
   }
 
   /** Continues in round-robin order, so that the cost does not grow with the backlog. */
-  private void checkNextCalls(ServerCalls serverCalls) {
-    boolean isUnresponsive = hasStalled(serverCalls.unresponsiveSinceNanos);
+  private void checkNextCalls(ServerCalls serverCalls, boolean isUnresponsive) {
     Set<Call<?>> calls = serverCalls.calls;
     int budget = MAX_CHECKED_OPERATIONS_PER_SERVER;
     for (int callCount = calls.size();
@@ -242,14 +256,16 @@ public final class CallTracker {
       calls.remove(call);
       calls.add(call);
       budget -=
-          isUnresponsive || hasStalled(call.createdNanos) ? rerouteCall(call, isUnresponsive) : 1;
+          isUnresponsive || needsOwnerCheck(call.createdNanos)
+              ? rerouteCall(call, isUnresponsive)
+              : 1;
     }
   }
 
   /** Returns the number of operations that it checked, or 0 if it rerouted any. */
   private int rerouteCall(Call<?> call, boolean isServerUnresponsive) {
     if (isServerUnresponsive) {
-      context.directory.demoteServer(call.server);
+      context.directory.demoteServer(call.server.withShardIndex(0));
     }
     boolean hasRerouted = false;
     for (Operation operation : call.operations) {
@@ -308,6 +324,10 @@ public final class CallTracker {
   private void releaseCall(ServerCalls serverCalls, SendQueue queue, Call<?> call) {
     removeCall(serverCalls, call);
     queue.releaseCall(call);
+  }
+
+  private boolean needsOwnerCheck(long sinceNanos) {
+    return context.timing.getElapsedNanos(sinceNanos) >= OWNER_CHECK_DELAY_NANOS;
   }
 
   private boolean hasStalled(long sinceNanos) {

@@ -37,6 +37,9 @@ public abstract class Operation {
   /** Whether a {@code ReadCoalescer} has sent an attempt. */
   public boolean wasCoalesced;
 
+  /** Whether an attempt was part of a large write request. Its retries then stay bulk work. */
+  boolean wasSentAsBulk;
+
   /** The schema of the latest attempt. */
   public @Nullable Schema attemptSchema;
 

@@ -2,6 +2,7 @@ package io.regionstore.client.internal.routing;
 
 import io.regionstore.client.internal.core.RetryTiming;
 import io.regionstore.client.internal.core.Schema;
+import io.regionstore.protocol.DataMethods;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.EventLoop;
 import java.time.Duration;
@@ -12,8 +13,10 @@ import java.util.Map;
 import java.util.function.ToLongFunction;
 
 /**
- * Collects the operations of one turn of the event loop into bounded requests, per server. Retries
- * get requests of their own, which a server can hold while their region is opening.
+ * Collects the operations of one turn of the event loop into bounded requests, per server.
+ *
+ * <p>Retries get requests of their own, which a server can hold while their region is opening. They
+ * are sent oldest first, and a backlog of small operations does not become a bulk request.
  */
 public final class RequestGrouper<O extends Operation> {
   /** Sends one request for {@code operations}, which have about {@code sizeBytes} bytes. */
@@ -24,11 +27,16 @@ public final class RequestGrouper<O extends Operation> {
   /** Keeps one request from occupying a server's event loop for long. One row may exceed it. */
   public static final int MAX_REQUEST_BYTES = 512 << 10;
 
+  /** Below {@link DataMethods#LARGE_WRITE_BYTES}, from which a request yields to newer ones. */
+  private static final int MAX_SMALL_RETRY_BYTES = DataMethods.LARGE_WRITE_BYTES / 2;
+
   /** Below this size, a request's system calls cost more than its rows. */
   private static final int SMALL_REQUEST_BYTES = 4 << 10;
 
   /** A write request expires with its earliest deadline, so only similar timeouts share one. */
-  private record GroupKey(Address server, int timeoutClass) {}
+  private record GroupKey(Address server, int timeoutClass, boolean isRetry, int maxBytes) {}
+
+  private record Retry<O>(Schema schema, Address server, O operation, int sizeBytes) {}
 
   private final class Group {
     final Schema schema;
@@ -44,8 +52,8 @@ public final class RequestGrouper<O extends Operation> {
   private final RequestSender<O> sender;
   private final ToLongFunction<Address> lingerNanosByServer;
   private final int maxRequestBytes;
-  private final Map<GroupKey, Group> firstAttemptGroups = new LinkedHashMap<>();
-  private final Map<GroupKey, Group> retryGroups = new LinkedHashMap<>();
+  private final Map<GroupKey, Group> openGroups = new LinkedHashMap<>();
+  private List<Retry<O>> ungroupedRetries = new ArrayList<>();
 
   public RequestGrouper(EventLoop loop, RequestSender<O> sender) {
     this(loop, sender, server -> 0);
@@ -68,39 +76,62 @@ public final class RequestGrouper<O extends Operation> {
     this.sender = sender;
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  public // Each schema version has one instance.
-  void add(Schema schema, Address server, O operation, int sizeBytes) {
-    Map<GroupKey, Group> openGroups =
-        operation.retryCause == null ? firstAttemptGroups : retryGroups;
+  public void add(Schema schema, Address server, O operation, int sizeBytes) {
+    if (operation.retryCause == null) {
+      addToGroup(schema, server, operation, sizeBytes);
+      return;
+    }
+    if (ungroupedRetries.isEmpty()) {
+      loop.execute(this::groupRetries);
+    }
+    ungroupedRetries.add(new Retry<>(schema, server, operation, sizeBytes));
+  }
+
+  private void groupRetries() {
+    List<Retry<O>> retries = ungroupedRetries;
+    ungroupedRetries = new ArrayList<>();
+    retries.sort(
+        (first, second) -> Long.signum(first.operation.startNanos - second.operation.startNanos));
+    for (Retry<O> retry : retries) {
+      addToGroup(retry.schema, retry.server, retry.operation, retry.sizeBytes);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Each schema version has one instance.
+  private void addToGroup(Schema schema, Address server, O operation, int sizeBytes) {
+    boolean isRetry = operation.retryCause != null;
     var key =
         new GroupKey(
             server,
             operation.isWrite()
                 ? RetryTiming.classifyTimeout(operation.deadlineNanos - operation.startNanos)
-                : 0);
+                : 0,
+            isRetry,
+            isRetry && !operation.wasSentAsBulk
+                ? Math.min(maxRequestBytes, MAX_SMALL_RETRY_BYTES)
+                : maxRequestBytes);
     Group group = openGroups.get(key);
-    if (group == null || group.schema != schema || group.sizeBytes + sizeBytes > maxRequestBytes) {
+    if (group == null || group.schema != schema || group.sizeBytes + sizeBytes > key.maxBytes) {
       var newGroup = new Group(schema);
       openGroups.put(key, newGroup);
-      loop.execute(() -> sendOrLinger(openGroups, key, newGroup));
+      loop.execute(() -> sendOrLinger(key, newGroup));
       group = newGroup;
     }
     group.operations.add(operation);
     group.sizeBytes += sizeBytes;
   }
 
-  private void sendOrLinger(Map<GroupKey, Group> openGroups, GroupKey key, Group group) {
+  private void sendOrLinger(GroupKey key, Group group) {
     long lingerNanos =
         group.sizeBytes < SMALL_REQUEST_BYTES ? lingerNanosByServer.applyAsLong(key.server()) : 0;
     if (lingerNanos > 0) {
-      loop.schedule(Duration.ofNanos(lingerNanos), () -> sendGroup(openGroups, key, group));
+      loop.schedule(Duration.ofNanos(lingerNanos), () -> sendGroup(key, group));
     } else {
-      sendGroup(openGroups, key, group);
+      sendGroup(key, group);
     }
   }
 
-  private void sendGroup(Map<GroupKey, Group> openGroups, GroupKey key, Group group) {
+  private void sendGroup(GroupKey key, Group group) {
     openGroups.remove(key, group);
     // An operation that has been reported as rejected meanwhile must not be sent.
     group.operations.removeIf(operation -> operation.isFinished);

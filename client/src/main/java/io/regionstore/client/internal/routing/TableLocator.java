@@ -22,6 +22,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -48,9 +49,36 @@ public final class TableLocator {
   /** How long responses must stay older than the cache before the master is asked. */
   private static final long ROLLBACK_CHECK_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private final class Lookup {
+    private final LocationCache.Interval interval;
+    private final LocateRequest request;
+    private List<Operation> waiters = new ArrayList<>();
+    private boolean isSent;
+
+    Lookup(LocationCache.Interval interval, LocateRequest request) {
+      this.interval = interval;
+      this.request = request;
+    }
+
+    void sendOnce() {
+      if (!isSent) {
+        isSent = true;
+        sendLookup(interval.startKey(), request);
+      }
+    }
+
+    void routeWaitersIfRelocated() {
+      if (!Objects.equals(findOwner(interval.startKey()), interval.owner())) {
+        List<Operation> operations = waiters;
+        waiters = new ArrayList<>();
+        operations.forEach(router::route);
+      }
+    }
+  }
+
   private final ClientContext context;
   private final TableRouter router;
-  private final NavigableMap<byte[], List<Operation>> waitersByIntervalStart =
+  private final NavigableMap<byte[], Lookup> lookupsByIntervalStart =
       new TreeMap<>(Arrays::compareUnsigned);
 
   /** The operations that found {@link #MAX_CONCURRENT_LOOKUPS} running, oldest first. */
@@ -119,7 +147,7 @@ public final class TableLocator {
 
   /** Looks up the location of {@code operation} without delaying it. */
   void refreshLocation(Operation operation) {
-    if (waitersByIntervalStart.size() < MAX_CONCURRENT_LOOKUPS) {
+    if (lookupsByIntervalStart.size() < MAX_CONCURRENT_LOOKUPS) {
       joinLookup(operation);
     } else {
       queuedRefreshes.put(cache.findInterval(operation.key, operation.isReverse), operation);
@@ -128,16 +156,14 @@ public final class TableLocator {
 
   /** Returns the waiters of the lookup for {@code operation}, or the queue at the bound. */
   private Collection<Operation> joinLookup(Operation operation) {
-    byte[] intervalStart = cache.findInterval(operation.key, operation.isReverse).startKey();
-    List<Operation> waiters = waitersByIntervalStart.get(intervalStart);
-    if (waiters != null) {
-      return waiters;
+    LocationCache.Interval interval = cache.findInterval(operation.key, operation.isReverse);
+    Lookup runningLookup = lookupsByIntervalStart.get(interval.startKey());
+    if (runningLookup != null) {
+      return runningLookup.waiters;
     }
-    if (waitersByIntervalStart.size() >= MAX_CONCURRENT_LOOKUPS) {
+    if (lookupsByIntervalStart.size() >= MAX_CONCURRENT_LOOKUPS) {
       return queuedOperations;
     }
-    waiters = new ArrayList<>();
-    waitersByIntervalStart.put(intervalStart, waiters);
     LocateRequest request =
         LocateRequest.newBuilder()
             .setTableName(router.tableName)
@@ -145,8 +171,19 @@ public final class TableLocator {
             .setIsReverse(operation.isReverse)
             .setMaxLocationCount(selectLocationCount())
             .build();
-    context.loop.schedule(drawLookupDelay(), () -> sendLookup(intervalStart, request));
-    return waiters;
+    var lookup = new Lookup(interval, request);
+    lookupsByIntervalStart.put(interval.startKey(), lookup);
+    context.loop.schedule(drawLookupDelay(), lookup::sendOnce);
+    return lookup.waiters;
+  }
+
+  /** A failover changes many locations at once, so one change ends the backoff of all lookups. */
+  private void handleChange() {
+    for (Lookup lookup : List.copyOf(lookupsByIntervalStart.values())) {
+      lookup.routeWaitersIfRelocated();
+      lookup.sendOnce();
+    }
+    router.calls.rerouteStalledCalls();
   }
 
   private Duration drawLookupDelay() {
@@ -176,13 +213,16 @@ public final class TableLocator {
         hasChanged -> {
           routeWaiters(finishLookup(intervalStart, hasChanged));
           startQueuedRefreshes();
+          if (hasChanged) {
+            handleChange();
+          }
         },
         failure -> handleFailure(finishLookup(intervalStart, false), failure, sentNanos));
   }
 
   /** Routing the whole queue after each lookup would be quadratic on a table of many regions. */
   private void routeWaiters(List<Operation> waiters) {
-    while (!queuedOperations.isEmpty() && waitersByIntervalStart.size() < MAX_CONCURRENT_LOOKUPS) {
+    while (!queuedOperations.isEmpty() && lookupsByIntervalStart.size() < MAX_CONCURRENT_LOOKUPS) {
       router.route(queuedOperations.remove());
     }
     waiters.forEach(router::route);
@@ -190,7 +230,7 @@ public final class TableLocator {
 
   /** The loss of a machine relocates thousands of regions, and each lookup finds only some. */
   private void startQueuedRefreshes() {
-    while (!queuedRefreshes.isEmpty() && waitersByIntervalStart.size() < MAX_CONCURRENT_LOOKUPS) {
+    while (!queuedRefreshes.isEmpty() && lookupsByIntervalStart.size() < MAX_CONCURRENT_LOOKUPS) {
       LocationCache.Interval interval = queuedRefreshes.keySet().iterator().next();
       Operation operation = requireNonNull(queuedRefreshes.remove(interval));
       if (interval.equals(cache.findInterval(operation.key, operation.isReverse))) {
@@ -216,7 +256,7 @@ public final class TableLocator {
       context.directory.rotateLookupServer();
       queuedRefreshes.clear();
     }
-    return requireNonNull(waitersByIntervalStart.remove(intervalStart));
+    return requireNonNull(lookupsByIntervalStart.remove(intervalStart)).waiters;
   }
 
   /** Returns whether {@code response} changed the schema or the cache. */

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableRouter {
   private static final long CHECK_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long OUTAGE_CHECK_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
   private static final String CANCELLED_MESSAGE = "the operation was cancelled";
 
   public final String tableName;
@@ -67,7 +68,7 @@ public final class TableRouter {
     RequestRefusedException rejection = operation.isWrite() ? null : admission.checkRead(operation);
     if (rejection == null) {
       route(operation);
-      scheduleCheck();
+      scheduleCheck(CHECK_INTERVAL_NANOS);
     } else {
       finish(operation);
       operation.reportFailure(rejection);
@@ -198,10 +199,10 @@ public final class TableRouter {
     }
   }
 
-  private void scheduleCheck() {
+  private void scheduleCheck(long intervalNanos) {
     Operation oldest = unfinishedOperations.getOldest();
     if (oldest != null && context.activeRouters.add(this)) {
-      long delayNanos = Math.min(CHECK_INTERVAL_NANOS, getRemainingNanos(oldest));
+      long delayNanos = Math.min(intervalNanos, getRemainingNanos(oldest));
       context.loop.schedule(Duration.ofNanos(delayNanos), this::checkOperations);
     }
   }
@@ -212,9 +213,9 @@ public final class TableRouter {
       failAsExpired(oldest);
     }
     unreachableServers.removeExpiredOutages();
-    calls.rerouteStalledCalls();
+    boolean hasUnresponsiveServer = calls.rerouteStalledCalls();
     context.activeRouters.remove(this);
-    scheduleCheck();
+    scheduleCheck(hasUnresponsiveServer ? OUTAGE_CHECK_INTERVAL_NANOS : CHECK_INTERVAL_NANOS);
   }
 
   private long getRemainingNanos(Operation operation) {

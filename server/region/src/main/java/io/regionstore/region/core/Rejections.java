@@ -27,7 +27,7 @@ public final class Rejections {
           .setRetryDelayMicros(OFFLINE_DELAY_MICROS)
           .build();
 
-  /** Needs no growing delay, because {@link DeferredRejections} paces its retries. */
+  /** Needs no growing delay, because {@link HeldRequests} paces its retries. */
   public static final Rejection OPENING =
       OFFLINE.toBuilder().setMessage("the region is opening").build();
 

@@ -10,6 +10,7 @@ import io.regionstore.protocol.ScanResponse;
 import io.regionstore.protocol.SlowRequest;
 import io.regionstore.region.core.HostContext;
 import io.regionstore.region.core.Rejections;
+import io.regionstore.region.core.RequestTrace;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.ReadContext;
@@ -48,13 +49,15 @@ public final class MultiScanHandler {
         request.getScansCount() == 0
             ? ByteString.EMPTY
             : ReadHandler.getFirstBound(request.getScans(0));
+    RequestTrace trace =
+        host.statistics().startTrace(SlowRequest.Kind.MULTI_SCAN, request.getTableId(), firstKey);
     return runner.runScheduled(
-        host.statistics().startTrace(SlowRequest.Kind.MULTI_SCAN, request.getTableId(), firstKey),
+        trace,
         request.getScansCount() > DataMethods.MAX_SMALL_ROW_COUNT
             || request.getSelection().hasFilter(),
         request::getSerializedSize,
         MultiScanHandler::rejectScans,
-        new ReadStep(request, host.log().awaitReadBarrier()));
+        new ReadStep(request, trace, host.log().awaitReadBarrier()));
   }
 
   private static MultiScanResponse rejectScans(Rejection rejection) {
@@ -63,13 +66,15 @@ public final class MultiScanHandler {
 
   private final class ReadStep implements RequestRunner.Step<MultiScanResponse> {
     private final MultiScanRequest request;
+    private final RequestTrace trace;
     private final CompletableFuture<Void> barrier;
 
     /** Never grows, so that an attempt after a block miss starts no loads for further scans. */
     private int maxPageCount;
 
-    ReadStep(MultiScanRequest request, CompletableFuture<Void> barrier) {
+    ReadStep(MultiScanRequest request, RequestTrace trace, CompletableFuture<Void> barrier) {
       this.request = request;
+      this.trace = trace;
       this.barrier = barrier;
       this.maxPageCount = Math.min(request.getScansCount(), MAX_PAGE_COUNT);
     }
@@ -81,7 +86,7 @@ public final class MultiScanHandler {
       int rejectedCount =
           response.getRejectionsList().stream().mapToInt(Rejection::getRowIndexesCount).sum();
       return rejectedCount == response.getPagesCount()
-          ? router.rejectRequest(response, response.getRejectionsList())
+          ? router.rejectOrHoldRequest(trace, response, response.getRejectionsList())
           : readHandler.holdResponse(
               response,
               readHandler.extendBarrier(barrier, request.getTableId()),

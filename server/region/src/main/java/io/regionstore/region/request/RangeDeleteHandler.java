@@ -72,8 +72,7 @@ public final class RangeDeleteHandler {
         router.getRoutes(request.getTableId(), request.getSchemaVersion());
     Region region = routes.findServingRegion(startKey, false);
     if (region == null) {
-      Rejection rejection = routes.createRejection(startKey, false);
-      return router.rejectRequest(createRejection(rejection), List.of(rejection));
+      return completedFuture(createRejection(routes.createRejection(startKey, false)));
     }
     if (host.hasRestriction(GrowthRestriction.NO_FLUSHES)) {
       return completedFuture(

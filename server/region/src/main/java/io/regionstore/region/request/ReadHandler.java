@@ -15,6 +15,7 @@ import io.regionstore.region.core.HostContext;
 import io.regionstore.region.core.OverloadCause;
 import io.regionstore.region.core.Region;
 import io.regionstore.region.core.Rejections;
+import io.regionstore.region.core.RequestTrace;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
@@ -62,8 +63,10 @@ public final class ReadHandler {
     CompletableFuture<Void> barrier = host.log().awaitReadBarrier();
     ByteString firstKey = request.getKeysCount() == 0 ? ByteString.EMPTY : request.getKeys(0);
     var keyCount = new AtomicInteger(Math.min(request.getKeysCount(), MAX_KEYS_PER_GET_RESPONSE));
+    RequestTrace trace =
+        host.statistics().startTrace(SlowRequest.Kind.GET, request.getTableId(), firstKey);
     return runner.runScheduled(
-        host.statistics().startTrace(SlowRequest.Kind.GET, request.getTableId(), firstKey),
+        trace,
         request.getKeysCount() > DataMethods.MAX_SMALL_ROW_COUNT,
         request::getSerializedSize,
         ReadHandler::rejectGet,
@@ -71,7 +74,7 @@ public final class ReadHandler {
           resetNewestLsn(context);
           GetResponse response = readRows(request, keyCount, context);
           return isOnlyOpening(response)
-              ? router.rejectRequest(response, response.getRejectionsList())
+              ? router.rejectOrHoldRequest(trace, response, response.getRejectionsList())
               : holdResponse(
                   response,
                   extendBarrier(barrier, request.getTableId()),
@@ -82,9 +85,11 @@ public final class ReadHandler {
 
   public CompletableFuture<ScanResponse> scan(ScanRequest request) {
     CompletableFuture<Void> barrier = host.log().awaitReadBarrier();
-    return runner.runScheduled(
+    RequestTrace trace =
         host.statistics()
-            .startTrace(SlowRequest.Kind.SCAN, request.getTableId(), getFirstBound(request)),
+            .startTrace(SlowRequest.Kind.SCAN, request.getTableId(), getFirstBound(request));
+    return runner.runScheduled(
+        trace,
         isBulkScan(request),
         request::getSerializedSize,
         ReadHandler::rejectScan,
@@ -92,7 +97,7 @@ public final class ReadHandler {
           resetNewestLsn(context);
           ScanResponse page = readPage(request, context);
           return page.hasRejection()
-              ? router.rejectRequest(page, List.of(page.getRejection()))
+              ? router.rejectOrHoldRequest(trace, page, List.of(page.getRejection()))
               : holdResponse(
                   page,
                   extendBarrier(barrier, request.getTableId()),

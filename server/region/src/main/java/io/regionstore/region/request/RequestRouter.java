@@ -5,10 +5,11 @@ import io.regionstore.protocol.RangeIndex;
 import io.regionstore.protocol.RegionLocation;
 import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.TableSchema;
-import io.regionstore.region.core.DeferredRejections;
+import io.regionstore.region.core.HeldRequests;
 import io.regionstore.region.core.HostContext;
 import io.regionstore.region.core.Region;
 import io.regionstore.region.core.Rejections;
+import io.regionstore.region.core.RequestTrace;
 import io.regionstore.rpc.Address;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,19 +21,29 @@ public final class RequestRouter {
   private final HostContext host;
   private final String ownAddress;
   private final int ownShardIndex;
-  private final DeferredRejections deferredRejections;
+  private final HeldRequests heldRequests;
 
-  public RequestRouter(
-      HostContext host, Address ownAddress, DeferredRejections deferredRejections) {
+  public RequestRouter(HostContext host, Address ownAddress, HeldRequests heldRequests) {
     this.host = host;
     this.ownAddress = ownAddress.toString();
     this.ownShardIndex = ownAddress.shardIndex();
-    this.deferredRejections = deferredRejections;
+    this.heldRequests = heldRequests;
   }
 
-  /** Returns {@code response}, whose {@code rejections} cover the whole request. */
-  <T> CompletableFuture<T> rejectRequest(T response, List<Rejection> rejections) {
-    return deferredRejections.respond(response, rejections);
+  HeldRequests getHeldRequests() {
+    return heldRequests;
+  }
+
+  /**
+   * Returns {@code response}, whose {@code rejections} cover the whole request, or throws {@code
+   * WouldBlockException} to repeat the request when its region has opened.
+   */
+  <T> CompletableFuture<T> rejectOrHoldRequest(
+      RequestTrace trace, T response, List<Rejection> rejections) {
+    if (heldRequests.shouldHold(trace, rejections)) {
+      throw heldRequests.holdRequest();
+    }
+    return CompletableFuture.completedFuture(response);
   }
 
   /** Returns the routes of a request. They are valid until the event loop runs another task. */

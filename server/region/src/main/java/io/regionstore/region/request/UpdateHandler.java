@@ -92,7 +92,7 @@ public final class UpdateHandler {
             this::createRejection,
             context -> {
               CompletableFuture<UpdateResponse> response =
-                  attemptUpdate(request, key, lock, context);
+                  attemptUpdate(request, trace, key, lock, context);
               if (response != null) {
                 lock.releaseLock(); // Later requests need not wait for the log.
               }
@@ -107,14 +107,14 @@ public final class UpdateHandler {
 
   /** Returns null if the attempt is to be repeated. */
   private @Nullable CompletableFuture<UpdateResponse> attemptUpdate(
-      UpdateRequest request, byte[] key, RowLock lock, ReadContext context) {
+      UpdateRequest request, RequestTrace trace, byte[] key, RowLock lock, ReadContext context) {
     UpdateResponse.Builder response = createResponse();
     RequestRouter.Routes routes =
         router.getReadRoutes(request.getTableId(), request.getSchemaVersion());
     Region region = routes.findServingRegion(key, false);
     if (region == null) {
       response.setRejection(routes.createRejection(key, false));
-      return router.rejectRequest(response.build(), List.of(response.getRejection()));
+      return router.rejectOrHoldRequest(trace, response.build(), List.of(response.getRejection()));
     }
     Rejection rejection =
         heldBytes > maxHeldBytes

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Serves batches of unconditional row mutations. */
@@ -123,7 +124,8 @@ public final class WriteHandler {
   /** Applies {@code request} without queueing or slicing it. */
   public CompletableFuture<WriteResponse> writeImmediately(WriteRequest request) {
     Limits.checkLength("write request", request.length(), MAX_REQUEST_BYTES);
-    return runner.runImmediately(new Batch(request, /* isBulk= */ false, () -> false, () -> false));
+    return runner.runImmediately(
+        new Batch(request, /* isBulk= */ false, () -> false, () -> false, _ -> false));
   }
 
   public void markOperationsCompleted(CompletedOperations completed) {
@@ -188,9 +190,8 @@ public final class WriteHandler {
             isBulk,
             runner::isStepBudgetSpent,
             () ->
-                trace
-                    .getCaller()
-                    .isExpired(host.environment().getEventLoop().getMonotonicNanos())));
+                trace.getCaller().isExpired(host.environment().getEventLoop().getMonotonicNanos()),
+            rejections -> router.getHeldRequests().shouldHold(trace, rejections)));
   }
 
   private WriteResponse createRejection(Rejection rejection) {
@@ -256,6 +257,7 @@ public final class WriteHandler {
     private final boolean isBulk;
     private final BooleanSupplier shouldYield;
     private final BooleanSupplier isExpired;
+    private final Predicate<List<Rejection>> shouldHold;
     private final BitSet appliedRows = new BitSet();
 
     /** The rejections of the completed windows. */
@@ -275,7 +277,9 @@ public final class WriteHandler {
         WriteRequest request,
         boolean isBulk,
         BooleanSupplier shouldYield,
-        BooleanSupplier isExpired) {
+        BooleanSupplier isExpired,
+        Predicate<List<Rejection>> shouldHold) {
+      this.shouldHold = shouldHold;
       this.isBulk = isBulk;
       this.request = request;
       this.shouldYield = shouldYield;
@@ -304,6 +308,11 @@ public final class WriteHandler {
         resetPass();
         throw new WouldBlockException(loads);
       }
+      boolean isOnlyWindow = windowEndOffset - windowStartOffset == request.length();
+      if (appliedRows.isEmpty() && isOnlyWindow && shouldHold.test(rejections.toList())) {
+        resetPass();
+        throw router.getHeldRequests().holdRequest();
+      }
       finalRejections.addAll(rejections);
       if (windowEndOffset < request.length()) {
         context.releaseBlocks();
@@ -317,7 +326,7 @@ public final class WriteHandler {
         return applier.respondAsRead(response);
       }
       return appliedRows.isEmpty()
-          ? router.rejectRequest(response, response.getRejectionsList())
+          ? completedFuture(response)
           : applier.respondWhenDurable(response);
     }
 

@@ -8,7 +8,7 @@ import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.region.commit.CommitQueue;
-import io.regionstore.region.core.DeferredRejections;
+import io.regionstore.region.core.HeldRequests;
 import io.regionstore.region.core.HostContext;
 import io.regionstore.region.core.Job;
 import io.regionstore.region.core.Region;
@@ -45,7 +45,7 @@ public final class RegionOpener {
   private final LogReplayer replayer;
   private final Flusher flusher;
   private final TaskLimiter prefetchLimiter = new TaskLimiter(MAX_PREFETCHES_DURING_REPLAY);
-  private final DeferredRejections deferredRejections;
+  private final HeldRequests heldRequests;
 
   /** One commit at a time, so that all servers together cannot stall the master's event loop. */
   private final TaskLimiter claimExecutor;
@@ -56,13 +56,13 @@ public final class RegionOpener {
       CommitQueue commitQueue,
       LogReplayer replayer,
       Flusher flusher,
-      DeferredRejections deferredRejections) {
+      HeldRequests heldRequests) {
     this.host = host;
     this.fileService = fileService;
     this.commitQueue = commitQueue;
     this.replayer = replayer;
     this.flusher = flusher;
-    this.deferredRejections = deferredRejections;
+    this.heldRequests = heldRequests;
     claimExecutor = new TaskLimiter(1, host.environment().getEventLoop());
   }
 
@@ -120,7 +120,7 @@ public final class RegionOpener {
       host.environment().reachFailpoint(Failpoint.OPEN_REPLAYED);
       LOGGER.info("Opened {} regions", regions.size());
       regions.forEach(Region::markOnline);
-      deferredRejections.releaseAll();
+      heldRequests.releaseAll();
       Futures.logFailure(
           Futures.retry(
               host.environment(),

@@ -83,7 +83,7 @@ class ScriptedScenarioTest {
   }
 
   @Test
-  void aDeferredRejectionEndsWithTheReplayAndDelaysNoOtherRegion() {
+  void aHeldRequestEndsWithTheReplayAndDelaysNoOtherRegion() {
     var script = new ScriptedCluster(seed, defineTable(), NO_AUTOMATIC_FLUSH);
     script.splitAt("m");
     Node failing = script.findOwner("a");
