@@ -20,6 +20,7 @@ class PackageOrderTest {
         "store",
         "clock",
         "membership",
+        "standby",
         "recovery",
         "balance",
         "gc",

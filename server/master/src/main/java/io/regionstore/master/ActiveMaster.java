@@ -4,8 +4,6 @@ import io.regionstore.coordination.PolicyRefresher;
 import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.fileservice.repair.FileRepairer;
 import io.regionstore.log.LogService;
-import io.regionstore.log.ReplicatedLogService;
-import io.regionstore.log.WriteAheadLog;
 import io.regionstore.master.backup.BackupAdmin;
 import io.regionstore.master.backup.BackupJobManager;
 import io.regionstore.master.backup.BackupJobRun;
@@ -27,6 +25,7 @@ import io.regionstore.master.recovery.TakeoverPriorities;
 import io.regionstore.master.snapshot.SnapshotAdmin;
 import io.regionstore.master.snapshot.SnapshotCleaner;
 import io.regionstore.master.snapshot.SnapshotLeases;
+import io.regionstore.master.standby.MetadataFeed;
 import io.regionstore.master.status.CheckScheduler;
 import io.regionstore.master.status.ConsistencyChecker;
 import io.regionstore.master.status.StatusCollector;
@@ -36,7 +35,6 @@ import io.regionstore.master.store.MetadataRegion;
 import io.regionstore.master.store.MetadataState;
 import io.regionstore.master.store.MetadataStore;
 import io.regionstore.master.store.PendingRequestLimiter;
-import io.regionstore.master.store.RootStorage;
 import io.regionstore.master.store.ServerList;
 import io.regionstore.master.store.SnapshotWriter;
 import io.regionstore.master.table.MergeCoordinator;
@@ -67,6 +65,7 @@ final class ActiveMaster {
   final MasterTerm term;
   final FileServiceClient fileService;
   final MetadataRegion metadataRegion;
+  final MetadataFeed feed;
   final GrowthLimiter growthLimiter;
   final ServerMonitor monitor;
   final PolicyPropagator policyPropagator;
@@ -90,7 +89,7 @@ final class ActiveMaster {
   private final ServerRecovery recovery;
 
   /** Starts every component. None acts on the metadata before all have subscribed to it. */
-  private ActiveMaster(
+  ActiveMaster(
       MasterTerm term,
       FileServiceClient fileService,
       LogService logService,
@@ -103,6 +102,8 @@ final class ActiveMaster {
     this.metadataRegion = metadataRegion;
     this.publisher = publisher;
     store = new MetadataStore(term, publisher.getState(), metadataRegion);
+    feed = new MetadataFeed(store);
+    metadataRegion.setDurableEntryListener(feed::addEntry);
     clockVoters = new ClockVoters(term, store, fileService);
     clock = new ClusterClock(term, store, clockVoters, fileService::hasOnlyMetadataReserve);
     growthLimiter = new GrowthLimiter(term.getHeapBytes(), store.getState());
@@ -160,41 +161,6 @@ final class ActiveMaster {
     term.runInBackground(undoSnapshots.rollBackPendingSchemaChanges(), "rolling back drops");
     term.runInBackground(tableAdmin.finishDrops(), "finishing a drop");
     term.addCleanup(repairer::close);
-  }
-
-  /** Takes the metadata region over from the previous term, and starts to act on its rows. */
-  static CompletableFuture<ActiveMaster> activate(
-      MasterTerm term,
-      FileServiceClient fileService,
-      FailoverProbes probes,
-      PolicyRefresher policyRefresher) {
-    var logService = new ReplicatedLogService(term.getContext(), fileService);
-    return RootStorage.takeOver(term, logService, fileService)
-        .thenCombine(
-            createLog(term, logService),
-            (rootStore, log) -> {
-              new GarbageCollector(term, rootStore, fileService, logService).start();
-              return new MetadataRegion(term, log, logService, fileService, rootStore);
-            })
-        .thenCompose(
-            region ->
-                region
-                    .loadState()
-                    .thenCompose(
-                        state -> term.computeForActivation(() -> new MapPublisher(term, state)))
-                    .thenCombine(
-                        // The predecessor is fenced, so it confirms no change that this read
-                        // misses.
-                        term.retry(() -> policyRefresher.refreshPolicy(term.getContext())),
-                        (publisher, _) ->
-                            new ActiveMaster(
-                                term,
-                                fileService,
-                                logService,
-                                region,
-                                publisher,
-                                probes,
-                                policyRefresher)));
   }
 
   CompletableFuture<CommitResponse> commit(CommitRequest request) {
@@ -300,19 +266,5 @@ final class ActiveMaster {
             .orElseThrow(() -> MetadataState.createMissingTableError(request.getTableName()));
     monitor.getLocatedRegionIds().addLocatedRegion(response);
     return response;
-  }
-
-  private static CompletableFuture<WriteAheadLog> createLog(
-      MasterTerm term, LogService logService) {
-    return term.bind(
-        logService
-            .createLog(term.getIncarnationId())
-            .thenApply(
-                log -> {
-                  term.addCleanup(log::abort);
-                  term.runInBackground(
-                      log.awaitFenced().thenRun(() -> term.end("its log is fenced")), "the log");
-                  return log;
-                }));
   }
 }

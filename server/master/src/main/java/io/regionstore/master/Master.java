@@ -8,6 +8,7 @@ import io.regionstore.backup.StorageProvider;
 import io.regionstore.coordination.PolicyRefresher;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.coordination.WallClockService;
+import io.regionstore.master.standby.MetadataFeed;
 import io.regionstore.master.status.ClusterStatusView;
 import io.regionstore.master.status.ServerActivity;
 import io.regionstore.master.store.MetadataRegion;
@@ -67,13 +68,21 @@ public final class Master implements Service {
     serveIfActive(
         DataMethods.MULTI_SCAN, (master, request) -> master.metadataRegion.scanRanges(request));
 
-    serveIfActive(ClusterMethods.REGISTER, (master, request) -> master.monitor.register(request));
+    serveAfterActivation(
+        ClusterMethods.REGISTER, (master, request) -> master.monitor.register(request));
     serveIfActive(
         MasterElection.LIST_SERVERS, (master, request) -> completedFuture(master.listServers()));
     serveIfActive(
         ClusterMethods.PROPAGATE_POLICY, (master, _) -> master.policyPropagator.propagatePolicy());
-    serveIfActive(ClusterMethods.COMMIT, ActiveMaster::commit);
-    serveIfActive(ClusterMethods.PROBE_MASTER, (master, request) -> master.probe());
+    serveIfActive(
+        MetadataFeed.FOLLOW_METADATA, (master, request) -> master.feed.readPages(request));
+    serveAfterActivation(ClusterMethods.COMMIT, ActiveMaster::commit);
+    serveIfActive(
+        ClusterMethods.PROBE_MASTER,
+        (master, _) ->
+            election.isHandingOver()
+                ? Futures.fail(ErrorCode.UNAVAILABLE, context.name() + " is handing over its term")
+                : master.probe());
 
     serveChange(
         AdminMethods.CREATE_TABLE, (master, request) -> master.tableAdmin.createTable(request));
@@ -169,18 +178,20 @@ public final class Master implements Service {
     this.storageProvider = storageProvider;
   }
 
-  /** Resigns. A standby learns of that with its next probe. */
+  /** Hands this master's term, if it has one, over to a standby. */
   @Override
   public CompletableFuture<Void> stop() {
-    election.stop();
-    return Futures.completedVoid();
+    return election.stop();
   }
 
   @Override
   public Optional<String> findUnreadyReason() {
-    return election.isActiveMasterKnown()
-        ? Optional.empty()
-        : Optional.of("it knows of no active master");
+    if (!election.isActiveMasterKnown()) {
+      return Optional.of("it knows of no active master");
+    }
+    return election.isCopyingMetadata()
+        ? Optional.of("it is copying the metadata")
+        : Optional.empty();
   }
 
   @Override
@@ -277,6 +288,20 @@ public final class Master implements Service {
       RpcMethod<Q, R> method, BiFunction<ActiveMaster, Q, CompletableFuture<R>> handler) {
     termMethodIds.add(method.id());
     context.transport().serve(method, request -> invokeIfActive(method, handler, request));
+  }
+
+  /** As {@link #serveIfActive}, but a call waits for an activation in progress. */
+  private <Q, R> void serveAfterActivation(
+      RpcMethod<Q, R> method, BiFunction<ActiveMaster, Q, CompletableFuture<R>> handler) {
+    termMethodIds.add(method.id());
+    context
+        .transport()
+        .serve(
+            method,
+            request ->
+                election
+                    .awaitActivation()
+                    .thenCompose(_ -> invokeIfActive(method, handler, request)));
   }
 
   private <Q extends Message, R> void serveChange(

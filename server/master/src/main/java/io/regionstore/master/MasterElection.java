@@ -9,6 +9,7 @@ import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.master.membership.FailoverProbes;
 import io.regionstore.master.membership.FailoverProbes.LeaderReport;
 import io.regionstore.master.membership.InvalidCertificateDetector;
+import io.regionstore.master.standby.MetadataFollower;
 import io.regionstore.master.store.ServerList;
 import io.regionstore.master.store.WatchRequest;
 import io.regionstore.master.term.MasterSettings;
@@ -44,6 +45,10 @@ import org.slf4j.LoggerFactory;
  * flapping when the standby is no better: a process resigns as unhealthy at most once per {@link
  * #RESIGNATION_COOLDOWN}, and it doubles its timeout after each of its terms until a leader is
  * stable.
+ *
+ * <p>A leader that is stopped first asks a standby to succeed it, and commits until it is fenced.
+ * It rejects probes meanwhile, so no split, merge or move takes a range offline during the
+ * handover.
  */
 final class MasterElection {
   /** Succeeds while the callee holds or is claiming a term, and fails with NOT_FOUND otherwise. */
@@ -61,6 +66,12 @@ final class MasterElection {
 
   /** How long a process leaves the next term to others after its own has ended. */
   private static final Duration HANDOVER_DELAY = Duration.ofMillis(500);
+
+  /** How long a stopping leader waits for a standby that watches it to claim the next term. */
+  private static final Duration SUCCESSOR_TIMEOUT = Duration.ofMillis(1500);
+
+  /** How long a region server's call waits for the activation, instead of a retry with backoff. */
+  private static final Duration ACTIVATION_WAIT = Duration.ofSeconds(1);
 
   private static final Duration REGISTRY_POLL_INTERVAL = Duration.ofMillis(500);
 
@@ -87,7 +98,11 @@ final class MasterElection {
 
   private record Claiming() implements Role {}
 
-  private record Activating(MasterTerm term, FileServiceClient fileService, long startNanos)
+  private record Activating(
+      MasterTerm term,
+      FileServiceClient fileService,
+      long startNanos,
+      CompletableFuture<Void> outcome)
       implements Role {}
 
   private record Active(ActiveMaster master) implements Role {}
@@ -97,9 +112,11 @@ final class MasterElection {
   private final ProcessContext context;
   private final EventLoop loop;
   private final MasterRegistry registry;
+  private final MetadataFollower follower;
   private final Duration probeInterval;
   private final Duration failureTimeout;
   private Role role = new Standby(ClusterInfo.getDefaultInstance());
+  private boolean isHandingOver;
   private int timeoutDoublings;
   private int failedHealthCheckCount;
   private long lastWatchedNanos;
@@ -122,6 +139,7 @@ final class MasterElection {
     this.context = context;
     loop = context.environment().getEventLoop();
     registry = new MasterRegistry(context.coordinationStore());
+    follower = new MetadataFollower(context);
     probeInterval = context.settings().get(MasterSettings.HEARTBEAT_INTERVAL);
     failureTimeout = context.settings().get(MasterSettings.FAILURE_TIMEOUT);
     lastWatchedNanos = loop.getMonotonicNanos() - failureTimeout.toNanos();
@@ -134,7 +152,41 @@ final class MasterElection {
     runRound();
   }
 
-  void stop() {
+  CompletableFuture<Void> stop() {
+    ActiveMaster master = findActiveMaster();
+    if (master == null || hasElapsed(lastWatchedNanos, failureTimeout)) {
+      stopImmediately();
+      return Futures.completedVoid();
+    }
+    isHandingOver = true;
+    var stopped = new CompletableFuture<Void>();
+    master.term.schedule(SUCCESSOR_TIMEOUT, this::stopImmediately);
+    master.term.addCleanup(
+        () -> {
+          stopImmediately();
+          stopped.complete(null);
+        });
+    return stopped;
+  }
+
+  boolean isHandingOver() {
+    return isHandingOver;
+  }
+
+  /** Returns whether this master is a standby that would have to load the metadata. */
+  boolean isCopyingMetadata() {
+    return role instanceof Standby && !follower.hasReplica();
+  }
+
+  /** Completes at the end of the activation in progress, if any, or after a timeout. */
+  CompletableFuture<Void> awaitActivation() {
+    return role instanceof Activating activating
+        ? activating.outcome().acceptEither(Futures.sleep(loop, ACTIVATION_WAIT), _ -> {})
+        : Futures.completedVoid();
+  }
+
+  private void stopImmediately() {
+    follower.stop();
     Role lastRole = role;
     role = new Stopped();
     switch (lastRole) {
@@ -217,10 +269,12 @@ final class MasterElection {
       response.putAllUnresponsiveMillisByServerId(master.monitor.getUnresponsiveMillisByServerId());
       response.setTimeoutExtensionMillis((int) master.getTimeoutExtension().toMillis());
       response.setNeedsSuccessor(
-          hasElapsed(lastValidCertificateNanos, InvalidCertificateDetector.INVALIDITY_TIMEOUT)
-              && InvalidCertificateDetector.canTakeOver(
-                  master.monitor.listAssignableServers(),
-                  master.fileService.getDirectory().getServers()));
+          isHandingOver
+              || (hasElapsed(
+                      lastValidCertificateNanos, InvalidCertificateDetector.INVALIDITY_TIMEOUT)
+                  && InvalidCertificateDetector.canTakeOver(
+                      master.monitor.listAssignableServers(),
+                      master.fileService.getDirectory().getServers())));
     }
     return completedFuture(response.build());
   }
@@ -254,6 +308,7 @@ final class MasterElection {
   private CompletableFuture<FailoverProbes> awaitFailure(
       Optional<MasterRecord> leader, FileServiceClient fileService) {
     if (leader.isPresent() && !leader.get().getAddress().equals(context.address().toString())) {
+      follower.follow(leader.get());
       return LeaderWatch.awaitFailure(context, fileService, leader.get(), new WatchListener());
     }
     // No term, an earlier term of this process, or one of an earlier process at its address.
@@ -289,7 +344,7 @@ final class MasterElection {
     if (role instanceof Stopped) {
       return Futures.completedVoid();
     }
-    changeRole(new Activating(term, fileService, term.getNowNanos()));
+    changeRole(new Activating(term, fileService, term.getNowNanos(), new CompletableFuture<>()));
     LOGGER.info("{} has claimed term {}", context.name(), term.getNumber());
     term.reachFailpoint(Failpoint.MASTER_ELECTED);
     timeoutDoublings = Math.min(timeoutDoublings + 1, MAX_TIMEOUT_DOUBLINGS);
@@ -299,7 +354,9 @@ final class MasterElection {
     term.runInBackground(
         term.require(
                 Futures.invoke(
-                    () -> ActiveMaster.activate(term, fileService, probes, policyRefresher)),
+                    () ->
+                        new Activation(term, fileService, probes, policyRefresher)
+                            .run(follower.takeReplica())),
                 "the activation")
             .thenAccept(
                 master -> {
@@ -373,11 +430,15 @@ final class MasterElection {
     if (role instanceof Stopped) {
       return false;
     }
+    Role oldRole = role;
     if (role instanceof Activating) {
       formerAwaitedNames = newRole instanceof Active ? Set.of() : getAwaitedNamesOfTerm();
       lastActivationEndNanos = loop.getMonotonicNanos();
     }
     role = newRole;
+    if (oldRole instanceof Activating activating) {
+      activating.outcome().complete(null);
+    }
     return true;
   }
 

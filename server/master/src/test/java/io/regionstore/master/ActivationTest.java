@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.fileservice.FileMethods;
+import io.regionstore.master.standby.MetadataFeed;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.RegionSummary;
@@ -18,8 +19,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * A new master loads metadata of many pages, each of which waits for a delayed read barrier. All
- * durations are simulated. See journal/splits-settle-late-after-restart.md.
+ * A new master without a copy loads metadata of many pages, each of which waits for a delayed read
+ * barrier. All durations are simulated. See journal/splits-settle-late-after-restart.md.
  */
 class ActivationTest {
   private static final int REGION_COUNT = 2_000;
@@ -111,6 +112,13 @@ class ActivationTest {
             1,
             1,
             Map.of("storage.scan-page-size", PAGE_BYTES + "B", "region.flush-size", flushSize));
+    cluster
+        .simulation
+        .getNetwork()
+        .dropMessages(NetworkRule.matchRequests(MetadataFeed.FOLLOW_METADATA));
+    String standbyName = cluster.getStandbyName();
+    cluster.getProcess(standbyName).kill();
+    cluster.start(standbyName);
     cluster.createTable(REGION_COUNT);
     cluster.simulation.runFor(Duration.ofSeconds(5));
     return cluster;

@@ -7,8 +7,8 @@ import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.FileService;
 import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.fileservice.server.FileServer;
+import io.regionstore.master.store.MetadataEntries;
 import io.regionstore.master.store.MetadataFixture;
-import io.regionstore.master.store.MetadataRegion;
 import io.regionstore.master.store.MetadataRow;
 import io.regionstore.master.store.MetadataSize;
 import io.regionstore.master.term.MasterTerm;
@@ -161,6 +161,10 @@ public final class TestCluster {
     return getProcess(getMasterRecord().getName());
   }
 
+  public String getStandbyName() {
+    return getMasterRecord().getName().equals("master-0") ? "master-1" : "master-0";
+  }
+
   public <Q, R> R callMaster(RpcMethod<Q, R> method, Q request) {
     return await(startCall(method, request));
   }
@@ -170,7 +174,7 @@ public final class TestCluster {
   }
 
   public List<MetadataRow> listMetadataRows() {
-    return MetadataRegion.decodeRows(
+    return MetadataEntries.decodeRows(
         callMaster(DataMethods.SCAN, ScanRequest.newBuilder().setSchemaVersion(1).build()));
   }
 

@@ -38,7 +38,7 @@ public final class FailoverProbes {
   private final EventLoop loop;
   private final FileServiceClient fileService;
   private final LeaderReport leaderReport;
-  private final int serverCount;
+  private final List<ServerRecord> servers;
   private final Set<Long> unresponsiveServerIds = new HashSet<>();
   private final Set<RemoteServer> probedFileServers = new HashSet<>();
 
@@ -57,7 +57,7 @@ public final class FailoverProbes {
     this.fileService = fileService;
     this.leaderReport = leaderReport;
     loop = context.environment().getEventLoop();
-    serverCount = servers.size();
+    this.servers = servers;
     servers.forEach(server -> unresponsiveServerIds.add(server.getServerId()));
     servers.forEach(this::probeRegionServer);
   }
@@ -72,6 +72,19 @@ public final class FailoverProbes {
     for (RemoteServer server : fileService.getDirectory().getServers()) {
       var _ = server.probeStatus().thenRun(() -> probedFileServers.add(server));
     }
+  }
+
+  /** Returns the servers of the only unresponsive process, once its failure timeout has passed. */
+  public List<Long> listFailedServerIds() {
+    Duration timeout = context.settings().get(MasterSettings.FAILURE_TIMEOUT);
+    List<ServerRecord> unresponsive =
+        servers.stream().filter(it -> unresponsiveServerIds.contains(it.getServerId())).toList();
+    return unresponsive.stream().map(ServerRecord::getAddress).distinct().count() > 1
+        ? List.of()
+        : unresponsive.stream()
+            .map(ServerRecord::getServerId)
+            .filter(id -> getUnresponsiveDuration(id).compareTo(timeout) > 0)
+            .toList();
   }
 
   FileServiceClient getFileService() {
@@ -123,7 +136,7 @@ public final class FailoverProbes {
 
   private void recordResponse(long serverId) {
     unresponsiveServerIds.remove(serverId);
-    if (connectedSinceNanos.isEmpty() && 2 * unresponsiveServerIds.size() <= serverCount) {
+    if (connectedSinceNanos.isEmpty() && 2 * unresponsiveServerIds.size() <= servers.size()) {
       connectedSinceNanos = OptionalLong.of(loop.getMonotonicNanos());
     }
   }

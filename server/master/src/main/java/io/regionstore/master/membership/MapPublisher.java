@@ -1,16 +1,17 @@
 package io.regionstore.master.membership;
 
+import io.regionstore.coordination.ProcessContext;
 import io.regionstore.master.store.MetadataRow;
 import io.regionstore.master.store.MetadataState;
 import io.regionstore.master.store.RowChange;
 import io.regionstore.master.store.ServerRecord;
-import io.regionstore.master.term.MasterTerm;
 import io.regionstore.metadata.ClusterMap;
 import io.regionstore.metadata.LocationBlocks;
 import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.ClusterMapUpdate;
 import io.regionstore.protocol.RegionLocation;
 import io.regionstore.protocol.RegionRecord;
+import io.regionstore.runtime.Futures;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -31,11 +32,11 @@ public final class MapPublisher {
 
   private static final int MAX_ADVERTISED_SERVERS = 64;
 
-  private final MasterTerm term;
+  private final ProcessContext context;
   private final MetadataState state;
   private final ClusterMap map = new ClusterMap();
   private final Deque<RetainedUpdate> history = new ArrayDeque<>();
-  private final long initialDigest;
+
   private int historyWeight;
   private long historyBytes;
   private long lastSchemaChangeVersion;
@@ -48,15 +49,14 @@ public final class MapPublisher {
    * Publishes {@code state}, all of which is durable. This takes time in proportion to the region
    * count, and may run on any thread that owns {@code state}.
    */
-  public MapPublisher(MasterTerm term, MetadataState state) {
-    this.term = term;
+  public MapPublisher(ProcessContext context, MetadataState state) {
+    this.context = context;
     this.state = state;
     ClusterMapUpdate.Builder snapshot =
         ClusterMapUpdate.newBuilder().setIsSnapshot(true).setVersion(1);
     state.getRows().forEach(row -> addChange(snapshot, RowChange.ABSENT, row));
     map.applyUpdate(
         snapshot.setClusterInfo(createClusterInfo(state.getServers().stream())).build());
-    initialDigest = map.getDigest();
     packedSnapshot = LocationBlocks.packLocations(map.createSnapshot());
   }
 
@@ -76,7 +76,7 @@ public final class MapPublisher {
   }
 
   /** Publishes durable changes, unless they leave the map as it is. */
-  void publishChanges(List<RowChange> changes) {
+  public void publishChanges(List<RowChange> changes) {
     ClusterMapUpdate.Builder update = ClusterMapUpdate.newBuilder();
     changes.forEach(change -> addChange(update, change.oldRow(), change.newRow()));
     if (update.getLocationsCount() + update.getSchemasCount() + update.getDroppedTableIdsCount()
@@ -97,13 +97,11 @@ public final class MapPublisher {
   ClusterMapUpdate createUpdate(ServerSession server) {
     ClusterMapUpdate.Builder update = ClusterMapUpdate.newBuilder();
     long baseVersion = server.mapVersion;
-    if (baseVersion == 0
-        && initialDigest != 0
-        && server.mapDigest == initialDigest
-        && isInHistory(1)) {
-      // The server has this term's first version from the previous master.
-      update.setBaseDigest(initialDigest);
-      baseVersion = 1;
+    long inheritedVersion = baseVersion == 0 ? findVersion(server.mapDigest) : 0;
+    if (inheritedVersion > 0) {
+      // The server has that version's content from an earlier term.
+      update.setBaseDigest(server.mapDigest);
+      baseVersion = inheritedVersion;
     } else if (!isInHistory(baseVersion)) {
       update.mergeFrom(packedSnapshot);
       baseVersion = packedSnapshot.getVersion();
@@ -117,6 +115,20 @@ public final class MapPublisher {
       update.setClusterInfo(map.getClusterInfo()); // mergeFrom concatenates the address lists.
     }
     return update.setBaseVersion(baseVersion).setVersion(map.getVersion()).build();
+  }
+
+  /** Returns the newest version in the history that had {@code digest}, or 0. */
+  private long findVersion(long digest) {
+    if (digest == 0) {
+      return 0;
+    }
+    return digest == map.getDigest()
+        ? map.getVersion()
+        : history.reversed().stream()
+            .filter(retained -> retained.baseDigest() == digest)
+            .mapToLong(retained -> retained.update().getBaseVersion())
+            .findFirst()
+            .orElse(0);
   }
 
   /** Returns whether every update after {@code version} is retained. */
@@ -156,20 +168,23 @@ public final class MapPublisher {
   private void publishUpdate(ClusterMapUpdate.Builder builder) {
     ClusterMapUpdate update =
         builder.setBaseVersion(map.getVersion()).setVersion(map.getVersion() + 1).build();
+    long baseDigest = map.getDigest();
     map.applyUpdate(update);
     if (update.getSchemasCount() + update.getDroppedTableIdsCount() > 0) {
       lastSchemaChangeVersion = update.getVersion();
     }
     history.addLast(
-        new RetainedUpdate(LocationBlocks.packLocations(update), 10 + update.getLocationsCount()));
+        new RetainedUpdate(
+            LocationBlocks.packLocations(update), baseDigest, 10 + update.getLocationsCount()));
     historyWeight += history.getLast().weight();
     historyBytes += history.getLast().update().getSerializedSize();
     if ((historyWeight > getMaxHistoryWeight() || historyBytes > getMaxHistoryBytes())
         && !isPackingSnapshot) {
       isPackingSnapshot = true;
       ClusterMapUpdate snapshot = map.createSnapshot();
-      term.runInBackground(
-          term.computeInBackground(() -> LocationBlocks.packLocations(snapshot))
+      Futures.logFailure(
+          Futures.computeInBackground(
+                  context.environment(), () -> LocationBlocks.packLocations(snapshot))
               .whenComplete((_, _) -> isPackingSnapshot = false)
               .thenAccept(this::replaceSnapshot),
           "packing the cluster map");
@@ -196,11 +211,11 @@ public final class MapPublisher {
 
   private ClusterInfo createClusterInfo(Stream<ServerRecord> servers) {
     return ClusterInfo.newBuilder()
-        .setMasterAddress(term.getContext().address().toString())
+        .setMasterAddress(context.address().toString())
         .addAllRegionServerAddresses(
             servers.map(ServerRecord::getAddress).distinct().limit(MAX_ADVERTISED_SERVERS).toList())
         .build();
   }
 
-  private record RetainedUpdate(ClusterMapUpdate update, int weight) {}
+  private record RetainedUpdate(ClusterMapUpdate update, long baseDigest, int weight) {}
 }

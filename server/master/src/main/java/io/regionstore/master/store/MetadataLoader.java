@@ -75,7 +75,7 @@ final class MetadataLoader {
 
   private CompletableFuture<?> indexPage(ScanResponse page) {
     CompletableFuture<List<MetadataRow>> decoding =
-        term.computeForActivation(() -> MetadataRegion.decodeRows(page));
+        term.computeForActivation(() -> MetadataEntries.decodeRows(page));
     lastIndexing =
         lastIndexing
             .thenCompose(_ -> decoding)

@@ -4,13 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.coordination.ProcessContext;
-import io.regionstore.coordination.StoredMessages;
 import io.regionstore.fileservice.FileService;
 import io.regionstore.log.LogService;
 import io.regionstore.log.WriteAheadLog;
 import io.regionstore.master.term.MasterTerm;
 import io.regionstore.metadata.ClusterView;
-import io.regionstore.protocol.ByteReader;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.DataMethods;
@@ -21,12 +19,9 @@ import io.regionstore.protocol.GetResponse;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.MultiScanRequest;
 import io.regionstore.protocol.MultiScanResponse;
-import io.regionstore.protocol.MutationCursor;
-import io.regionstore.protocol.PackedMutations;
 import io.regionstore.protocol.RegionLocation;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.Rejection;
-import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
 import io.regionstore.protocol.TableSchema;
@@ -39,23 +34,19 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.StorageSettings;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one region of the metadata table, in a {@link RegionHost} on this term's log. Each row has
- * the key that {@link MetadataRows} derives, and one cell, {@code metadata:row}, with a {@link
- * MetadataRow}. The root record carries the format version.
+ * The one region of the metadata table, in a {@link RegionHost} on this term's log. {@link
+ * MetadataEntries} defines its rows. The root record carries the format version.
  */
 public final class MetadataRegion implements MetadataStorage {
   public static final long TABLE_ID = DataMethods.METADATA_TABLE_ID;
   public static final long REGION_ID = 1;
-  private static final int FAMILY_ID = 1;
-  private static final byte[] QUALIFIER = "row".getBytes(StandardCharsets.UTF_8);
 
   /** Bounds the log that the next master replays before it is active. */
   private static final long MAX_FLUSH_SIZE_BYTES = 16 << 20;
@@ -84,8 +75,9 @@ public final class MetadataRegion implements MetadataStorage {
           .setTableId(TABLE_ID)
           .setName(DataMethods.METADATA_TABLE_NAME)
           .setVersion(1)
-          .addFamilies(FamilySchema.newBuilder().setFamilyId(FAMILY_ID).setName("metadata"))
-          .setLastFamilyId(FAMILY_ID)
+          .addFamilies(
+              FamilySchema.newBuilder().setFamilyId(MetadataEntries.FAMILY_ID).setName("metadata"))
+          .setLastFamilyId(MetadataEntries.FAMILY_ID)
           .setMaxRegionSizeBytes(Long.MAX_VALUE)
           .build();
 
@@ -93,6 +85,7 @@ public final class MetadataRegion implements MetadataStorage {
   private final WriteAheadLog log;
   private final MetadataStore rootStore;
   private final RegionHost host;
+  private ObjLongConsumer<ByteWriter> durableEntryListener = (_, _) -> {};
   private boolean isWriteRejected;
 
   public MetadataRegion(
@@ -116,13 +109,17 @@ public final class MetadataRegion implements MetadataStorage {
     term.addCleanup(host::close);
   }
 
-  /** Opens the region, which replays its predecessors' logs, and loads every row. */
+  /** Opens the region, which replays its predecessors' logs. */
+  public CompletableFuture<Void> open() {
+    return term.retry(() -> host.openRegions(List.of(getRecord())));
+  }
+
+  /** Loads every row of the open region. */
   public CompletableFuture<MetadataState> loadState() {
     var loader =
         new MetadataLoader(
             term, range -> term.retry(() -> host.findSplitKey(REGION_ID, range)), this::scanPage);
-    return term.retry(() -> host.openRegions(List.of(getRecord())))
-        .thenCompose(_ -> loader.loadState(/* isConcurrent= */ hasManyPages()));
+    return loader.loadState(/* isConcurrent= */ hasManyPages());
   }
 
   public static StoreException createReadOnlyError() {
@@ -130,7 +127,16 @@ public final class MetadataRegion implements MetadataStorage {
         ErrorCode.INVALID_ARGUMENT, "table '" + SCHEMA.getName() + "' is read-only");
   }
 
+  /** Passes the row entries of each later write, with their LSN, once they are durable. */
+  public void setDurableEntryListener(ObjLongConsumer<ByteWriter> listener) {
+    durableEntryListener = listener;
+  }
+
   public RegionRecord getRecord() {
+    return getRecord(rootStore);
+  }
+
+  public static RegionRecord getRecord(MetadataStore rootStore) {
     return requireNonNull(rootStore.getState().findRegion(REGION_ID));
   }
 
@@ -161,27 +167,7 @@ public final class MetadataRegion implements MetadataStorage {
 
   @Override
   public CompletableFuture<Void> writeChanges(List<RowChange> changes) {
-    var entries = new ByteWriter(1024);
-    var mutations = new ByteWriter(1024);
-    for (RowChange change : changes) {
-      mutations.truncate(0);
-      PackedMutations.writeDeleteRow(mutations);
-      if (!change.isRemoval()) {
-        PackedMutations.writeSetCell(
-            mutations,
-            FAMILY_ID,
-            QUALIFIER,
-            /* timestampMicros= */ 0,
-            change.newRow().toByteArray());
-      }
-      RowEntryCursor.writeEntry(
-          entries,
-          change.key().getBytes(StandardCharsets.UTF_8),
-          RowEntryCursor.NO_CLIENT_ID,
-          /* operationTimeNanos= */ 0,
-          new byte[0],
-          mutations);
-    }
+    ByteWriter entries = MetadataEntries.encodeChanges(changes);
     var request =
         new WriteRequest(TABLE_ID, SCHEMA.getVersion(), entries.getArray(), entries.getLength());
     return term.retry(
@@ -193,6 +179,7 @@ public final class MetadataRegion implements MetadataStorage {
                       if (isWriteRejected) {
                         throw createRejectionError(response.getRejections(0));
                       }
+                      durableEntryListener.accept(entries, log.getLastLsn());
                     }));
   }
 
@@ -254,24 +241,6 @@ public final class MetadataRegion implements MetadataStorage {
                       }
                       return page;
                     }));
-  }
-
-  public static List<MetadataRow> decodeRows(ScanResponse page) {
-    byte[] rows = page.getRows().toByteArray();
-    var decodedRows = new ArrayList<MetadataRow>();
-    var reader = new ByteReader();
-    var cells = new MutationCursor();
-    reader.reset(rows, 0, rows.length);
-    while (reader.hasRemaining()) {
-      reader.skipBytes(reader.readVarint()); // The key follows from the value.
-      int cellsLength = reader.readVarint();
-      cells.reset(rows, reader.skipBytes(cellsLength), cellsLength);
-      while (cells.advance()) {
-        decodedRows.add(
-            StoredMessages.parse(MetadataRow.parser(), cells.copyValue(), "a metadata row"));
-      }
-    }
-    return decodedRows;
   }
 
   /** {@code FENCED} concerns this master; for its caller it means only "ask the next master". */

@@ -101,6 +101,11 @@ public final class MetadataState {
     return changes;
   }
 
+  /** Applies an edit from the log, which already includes its garbage rows. */
+  public List<RowChange> applyLoggedEdit(MetadataEdit edit) {
+    return writeRows(edit);
+  }
+
   /** Adds a garbage row unless the file is referenced. No later commit may introduce the file. */
   public void collectFileIfUnreferenced(MetadataEdit edit, long fileId) {
     if (isFileUnknown(fileId)) {

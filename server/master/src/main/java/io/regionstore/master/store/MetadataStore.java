@@ -125,6 +125,15 @@ public final class MetadataStore implements MetadataCommitter {
     return term.bind(lastBatch == null ? Futures.completedVoid() : lastBatch.durable);
   }
 
+  /** Returns the present rows once they are durable, and before any later change is written. */
+  public CompletableFuture<List<MetadataRow>> captureRows() {
+    List<MetadataRow> rows = List.copyOf(state.getRows());
+    if (!queuedBatches.isEmpty()) {
+      queuedBatches.getLast().isClosed = true;
+    }
+    return awaitDurable().thenApply(_ -> rows);
+  }
+
   @Override
   public CompletableFuture<CommitResponse> commit(CommitRequest request) {
     return commit(request, Optional.empty());
@@ -170,7 +179,7 @@ public final class MetadataStore implements MetadataCommitter {
   }
 
   private void enqueueChanges(List<RowChange> changes) {
-    if (queuedBatches.isEmpty() || queuedBatches.getLast().sizeBytes > MAX_BATCH_BYTES) {
+    if (queuedBatches.isEmpty() || queuedBatches.getLast().isClosed) {
       queuedBatches.addLast(new Batch(term.getNowNanos()));
     }
     Batch batch = queuedBatches.getLast();
@@ -178,6 +187,7 @@ public final class MetadataStore implements MetadataCommitter {
     for (RowChange change : changes) {
       batch.sizeBytes += change.key().length() + change.newRow().getSerializedSize();
     }
+    batch.isClosed = batch.sizeBytes > MAX_BATCH_BYTES;
     queuedChangeCount += changes.size();
   }
 
@@ -206,6 +216,9 @@ public final class MetadataStore implements MetadataCommitter {
     final CompletableFuture<Void> durable = new CompletableFuture<>();
     final long enqueueNanos;
     long sizeBytes;
+
+    /** Whether the next transaction starts another batch. */
+    boolean isClosed;
 
     Batch(long enqueueNanos) {
       this.enqueueNanos = enqueueNanos;

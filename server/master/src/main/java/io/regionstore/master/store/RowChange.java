@@ -11,6 +11,10 @@ import io.regionstore.metadata.RecordTransitions;
 public record RowChange(String key, MetadataRow oldRow, MetadataRow newRow) {
   public static final MetadataRow ABSENT = MetadataRow.getDefaultInstance();
 
+  public static RowChange ofAddition(MetadataRow row) {
+    return new RowChange(MetadataRows.getKey(row), ABSENT, row);
+  }
+
   /** Returns whether a region has an owner that has yet to open it, unlike a split's daughter. */
   public boolean isAssignment() {
     return hasNewOwner() && !RecordTransitions.isOpenedByOwner(newRow.getRegion());

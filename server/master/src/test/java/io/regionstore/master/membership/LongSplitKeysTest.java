@@ -35,7 +35,7 @@ class LongSplitKeysTest {
 
   @Test
   void boundsMapHistoryInBytes() {
-    var publisher = new MapPublisher(term, fixture.state);
+    var publisher = new MapPublisher(term.getContext(), fixture.state);
 
     for (int index = 0; index < 4_000; index++) {
       fixture.changeLog.clear();
