@@ -41,7 +41,8 @@ class ClusterCheckTest {
         .asString()
         .endsWith(
             "has had no serving owner for over 30 s; the owner last failed to open regions with:"
-                + " lost the connection to region-server-1:7000");
+                + " lost the connection to "
+                + script.findOwner("row").getAddress());
   }
 
   @Test
