@@ -21,8 +21,6 @@ import io.regionstore.runtime.Futures;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The steps from the claim of a term to its {@link ActiveMaster}. Three chains start together: the
@@ -31,7 +29,6 @@ import org.slf4j.LoggerFactory;
  * its logs while the standby's copy catches up. Only a term without a usable copy scans the table.
  */
 final class Activation {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Activation.class);
 
   private final MasterTerm term;
   private final FileServiceClient fileService;
