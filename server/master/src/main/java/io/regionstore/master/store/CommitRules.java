@@ -3,6 +3,7 @@ package io.regionstore.master.store;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.regionstore.metadata.RecordDeltas;
 import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.protocol.AppliedRetention;
 import io.regionstore.protocol.CommitRequest;
@@ -51,7 +52,8 @@ public final class CommitRules {
           ErrorCode.FENCED,
           "committerId=" + request.getCommitterId() + " is not a live incarnation");
     }
-    return new CommitRules(state, request).compareAndSet(restriction, edit);
+    return new CommitRules(state, RecordDeltas.restoreKeptFiles(request, state::findRegion))
+        .compareAndSet(restriction, edit);
   }
 
   private CommitResponse compareAndSet(Optional<GrowthRestriction> restriction, MetadataEdit edit) {
@@ -79,7 +81,10 @@ public final class CommitRules {
     } else if (isMatch) {
       replaceRecords(currentRecords, edit);
     }
-    Set<Long> introducedFileIds = isMatch ? listFileIds(request.getReplacementsList()) : Set.of();
+    Set<Long> introducedFileIds =
+        isMatch && request.getAbandonedFileIdsCount() > 0
+            ? listFileIds(request.getReplacementsList())
+            : Set.of();
     request.getAbandonedFileIdsList().stream()
         .filter(fileId -> !introducedFileIds.contains(fileId))
         .forEach(fileId -> state.collectFileIfUnreferenced(edit, fileId));
@@ -250,8 +255,14 @@ public final class CommitRules {
   }
 
   private void checkFiles(RegionRecord predecessor, RegionRecord successor) {
+    List<FileReference> addedFiles =
+        RecordDeltas.listChangedFiles(
+            successor, RecordDeltas.findKeptFiles(predecessor, successor));
+    if (addedFiles.stream().allMatch(file -> state.isFileUnknown(file.getFileId()))) {
+      return;
+    }
     Set<Long> inheritedFileIds = listFileIds(List.of(predecessor));
-    for (FileReference file : successor.getFilesList()) {
+    for (FileReference file : addedFiles) {
       if (!inheritedFileIds.contains(file.getFileId()) && !state.isFileUnknown(file.getFileId())) {
         throw createViolation(
             successor,

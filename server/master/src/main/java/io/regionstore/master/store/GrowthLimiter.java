@@ -1,5 +1,6 @@
 package io.regionstore.master.store;
 
+import io.regionstore.metadata.RecordDeltas;
 import io.regionstore.protocol.CommitRequest;
 import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.GrowthRestrictions;
@@ -156,7 +157,10 @@ public final class GrowthLimiter {
   }
 
   private boolean addsReferences(CommitRequest request) {
-    return countReferences(request.getReplacementsList().stream())
+    return countReferences(
+            RecordDeltas.restoreKeptFiles(request, state::findRegion)
+                .getReplacementsList()
+                .stream())
         > countReferences(
             request.getExpectedList().stream()
                 .flatMap(expected -> Stream.ofNullable(state.findRegion(expected.getRegionId()))));

@@ -75,6 +75,7 @@ public final class MetadataState {
   /** Adds a stored row. */
   public void loadRow(MetadataRow row) {
     rowsByKey.put(MetadataRows.getKey(row), row);
+    referenceCounts.replaceRegion(RegionRecord.getDefaultInstance(), row.getRegion());
     addToIndexes(row);
   }
 
@@ -86,7 +87,7 @@ public final class MetadataState {
     var derivedEdit = new MetadataEdit();
     for (RowChange change : changes) {
       MetadataRow oldRow = change.oldRow();
-      for (FileReference file : MetadataRows.getRegionRecord(oldRow).getFilesList()) {
+      for (FileReference file : change.listRemovedFiles()) {
         collectFileIfUnreferenced(derivedEdit, file.getFileId());
         collectSplitParents(derivedEdit, file.getFileId());
       }
@@ -319,6 +320,7 @@ public final class MetadataState {
     // All removals precede all additions, because a lower daughter has its parent's start key.
     changes.forEach(change -> removeFromIndexes(change.oldRow()));
     for (RowChange change : changes) {
+      referenceCounts.replaceRegion(change.oldRow().getRegion(), change.newRow().getRegion());
       if (change.isRemoval()) {
         rowsByKey.remove(change.key());
       } else {
@@ -358,7 +360,6 @@ public final class MetadataState {
         regionsByOwnerId
             .computeIfAbsent(region.getOwnerId(), id -> new TreeMap<>())
             .put(region.getRegionId(), region);
-        referenceCounts.addRegion(region);
       }
       case SPLIT_PARENT -> {
         for (FileReference file : row.getSplitParent().getParent().getFilesList()) {
@@ -391,7 +392,6 @@ public final class MetadataState {
         regionsById.remove(region.getRegionId());
         removeFromGroup(regionsByTableId, region.getTableId(), region.getStartKey());
         removeFromGroup(regionsByOwnerId, region.getOwnerId(), region.getRegionId());
-        referenceCounts.removeRegion(region);
       }
       case SPLIT_PARENT -> {
         for (FileReference file : row.getSplitParent().getParent().getFilesList()) {

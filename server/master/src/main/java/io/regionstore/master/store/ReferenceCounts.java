@@ -1,6 +1,8 @@
 package io.regionstore.master.store;
 
+import io.regionstore.metadata.RecordDeltas;
 import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.KeptFiles;
 import io.regionstore.protocol.RegionRecord;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,12 +17,11 @@ public final class ReferenceCounts {
   private final Map<Long, Integer> partialCountsByFileId = new HashMap<>();
   private final Map<Long, Integer> countsByLogId = new HashMap<>();
 
-  void addRegion(RegionRecord record) {
-    countRegion(record, 1);
-  }
-
-  void removeRegion(RegionRecord record) {
-    countRegion(record, -1);
+  /** Counts a change of one row. An absent record is the default instance. */
+  void replaceRegion(RegionRecord oldRecord, RegionRecord newRecord) {
+    KeptFiles kept = RecordDeltas.findKeptFiles(oldRecord, newRecord);
+    countRegion(newRecord, kept, 1);
+    countRegion(oldRecord, kept, -1);
   }
 
   /** A snapshot never rewrites its partial references, so they do not count as reference debt. */
@@ -58,9 +59,9 @@ public final class ReferenceCounts {
     record.getFilesList().forEach(file -> addToCount(countsByFileId, file.getFileId(), delta));
   }
 
-  private void countRegion(RegionRecord record, int delta) {
-    countFiles(record, delta);
-    for (FileReference file : record.getFilesList()) {
+  private void countRegion(RegionRecord record, KeptFiles kept, int delta) {
+    for (FileReference file : RecordDeltas.listChangedFiles(record, kept)) {
+      addToCount(countsByFileId, file.getFileId(), delta);
       if (file.getIsPartial()) {
         addToCount(partialCountsByFileId, file.getFileId(), delta);
       }

@@ -1,6 +1,10 @@
 package io.regionstore.master.store;
 
+import io.regionstore.metadata.RecordDeltas;
 import io.regionstore.metadata.RecordTransitions;
+import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.RegionRecord;
+import java.util.List;
 
 /**
  * The effect of a commit on one row.
@@ -23,6 +27,13 @@ public record RowChange(String key, MetadataRow oldRow, MetadataRow newRow) {
   /** Returns whether clients must find a region's range on another server. */
   public boolean isOwnerChange() {
     return isAssignment() || (hasNewOwner() && oldRow.hasRegion());
+  }
+
+  /** Returns the old row's file references, except some that the new row has too. */
+  List<FileReference> listRemovedFiles() {
+    RegionRecord oldRecord = MetadataRows.getRegionRecord(oldRow);
+    return RecordDeltas.listChangedFiles(
+        oldRecord, RecordDeltas.findKeptFiles(oldRecord, newRow.getRegion()));
   }
 
   boolean isRemoval() {

@@ -1,6 +1,7 @@
 package io.regionstore.region.commit;
 
 import io.regionstore.fileservice.FileService;
+import io.regionstore.metadata.RecordDeltas;
 import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.protocol.AppliedRetention;
 import io.regionstore.protocol.CommitRequest;
@@ -164,7 +165,9 @@ public final class CommitQueue {
     }
     CommitRequest request =
         builder.setIsOpening(regions.stream().allMatch(Region::isOpening)).build();
-    return host.retryWhileRunning(() -> committer.commit(request))
+    CommitRequest delta =
+        RecordDeltas.omitKeptFiles(request, regions.stream().map(Region::getRecord).toList());
+    return host.retryWhileRunning(() -> committer.commit(delta))
         .handle(
             (response, failure) -> {
               host.scheduleChecks();
