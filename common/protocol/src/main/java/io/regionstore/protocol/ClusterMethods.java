@@ -3,6 +3,7 @@ package io.regionstore.protocol;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UInt64Value;
+import io.regionstore.rpc.Codec;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.TrafficClass;
 
@@ -38,6 +39,18 @@ public final class ClusterMethods {
       defineMethod(215, "PrefetchRegions", PrefetchRegionsRequest.parser(), Empty.parser());
   public static final RpcMethod<HandOverRequest, Empty> HAND_OVER =
       defineMethod(216, "HandOver", HandOverRequest.parser(), Empty.parser());
+  public static final RpcMethod<SetFollowersRequest, Empty> SET_FOLLOWERS =
+      defineMethod(225, "SetFollowers", SetFollowersRequest.parser(), Empty.parser());
+  public static final RpcMethod<PrepareTakeoverRequest, FollowedRanges> PREPARE_TAKEOVER =
+      defineMethod(
+          226, "PrepareTakeover", PrepareTakeoverRequest.parser(), FollowedRanges.parser());
+  public static final RpcMethod<ShipRowsRequest, Empty> SHIP_ROWS =
+      new RpcMethod<>(
+          227,
+          "ShipRows",
+          TrafficClass.BULK,
+          Codec.forAliasedProtobuf(ShipRowsRequest.parser()),
+          Codec.forProtobuf(Empty.parser()));
   public static final RpcMethod<MergeRegionsRequest, Empty> MERGE_HOSTED =
       defineMethod(230, "MergeHosted", MergeRegionsRequest.parser(), Empty.parser());
 

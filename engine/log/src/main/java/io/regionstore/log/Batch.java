@@ -18,6 +18,7 @@ final class Batch {
   private ByteBuffer buffer;
   private int entryCount;
   private boolean isFinished;
+  private boolean hasFragment;
   private long segmentId;
 
   /** There is at most one, since the next dictionary becomes durable with or after this batch. */
@@ -43,6 +44,11 @@ final class Batch {
 
   void addFragment(ByteBuffer[] fragment) {
     addTaggedRecord(BatchHeader.FRAGMENT_TAG, fragment);
+    hasFragment = true;
+  }
+
+  boolean hasFragment() {
+    return hasFragment;
   }
 
   void addDelta(ByteBuffer bytes, StoredDictionary stored) {
@@ -73,6 +79,7 @@ final class Batch {
         .put(entry)
         .put(sliceBuffer(delta.endOffset(), getSizeBytes()));
     expanded.entryCount = entryCount;
+    expanded.hasFragment = hasFragment;
     return expanded.bindToSegment(targetId);
   }
 

@@ -34,10 +34,17 @@ import org.jspecify.annotations.Nullable;
 final class LogReplay {
   private static final int CHUNK_BYTES = 1 << 20;
   private static final int MAX_PREFETCHED_CHUNKS = 16;
+
+  /**
+   * A short tail takes small reads, which are hedged within milliseconds if a replica is silent.
+   */
+  private static final int TAIL_CHUNK_BYTES = 96 << 10;
+
   private static final int MAX_READ_ATTEMPTS = 3;
   private static final long NO_END_LSN = Long.MAX_VALUE;
 
-  private record SealedSegment(long fileId, long sizeBytes, long firstLsn) {}
+  /** The batch at {@code startOffset} begins with {@code firstLsn}. */
+  private record SealedSegment(long fileId, long startOffset, long sizeBytes, long firstLsn) {}
 
   private record Chunk(
       long fileId, long offset, int length, Function<byte[], CompletableFuture<Void>> decoder) {}
@@ -46,6 +53,10 @@ final class LogReplay {
   private final FileService fileService;
   private final long logId;
   private final long fromLsn;
+
+  /** The log must reach this position, and the replay needs nothing before it. */
+  private final LogPosition start;
+
   private final EntryConsumer consumer;
   private final Queue<Chunk> unreadChunks = new ArrayDeque<>();
 
@@ -57,11 +68,13 @@ final class LogReplay {
       FileService fileService,
       long logId,
       long fromLsn,
+      LogPosition start,
       EntryConsumer consumer) {
     this.environment = environment;
     this.fileService = fileService;
     this.logId = logId;
     this.fromLsn = fromLsn;
+    this.start = start;
     this.consumer = consumer;
   }
 
@@ -74,15 +87,17 @@ final class LogReplay {
           ErrorCode.CORRUPTED,
           "logId=%d lists no segment: the coordination store has lost its record".formatted(logId));
     }
+    int startIndex = logRecord.getSegmentIdsList().indexOf(start.segmentId());
     return Futures.collectAll(
             logRecord.getSegmentIdsList().stream()
+                .skip(Math.max(0, startIndex))
                 .map(fileId -> inspectSegment(fileId, sealedRecordsByFileId.get(fileId)))
                 .toList())
         .thenCompose(
             segments -> {
               planChunks(
                   segments.stream().flatMap(Optional::stream).toList(),
-                  logRecord.getTruncatedLsn());
+                  startIndex < 0 ? logRecord.getTruncatedLsn() : start.batchLsn() - 1);
               return decodeRemainingChunks();
             });
   }
@@ -94,16 +109,32 @@ final class LogReplay {
         sealedRecord == null
             ? fileService.fenceAndSeal(fileId)
             : completedFuture(fileService.importSealedRecord(fileId, sealedRecord));
+    if (fileId == start.segmentId()) {
+      return length.thenApply(sizeBytes -> Optional.of(createStartSegment(sizeBytes)));
+    }
     return length.thenCompose(
         sizeBytes ->
             sizeBytes < BatchHeader.SIZE_BYTES
                 ? completedFuture(Optional.empty())
                 : readBytes(fileId, 0, BatchHeader.SIZE_BYTES)
                     .thenApply(bytes -> BatchHeader.decode(bytes, 0).firstLsn())
-                    .thenApply(lsn -> Optional.of(new SealedSegment(fileId, sizeBytes, lsn))));
+                    .thenApply(lsn -> Optional.of(new SealedSegment(fileId, 0, sizeBytes, lsn))));
   }
 
+  private SealedSegment createStartSegment(long sizeBytes) {
+    if (sizeBytes < start.batchOffset()) {
+      throw new StoreException(
+          ErrorCode.CORRUPTED,
+          "logId=%d was sealed at sizeBytes=%d, before %s".formatted(logId, sizeBytes, start));
+    }
+    return new SealedSegment(start.segmentId(), start.batchOffset(), sizeBytes, start.batchLsn());
+  }
+
+  /** {@code segments} must have every entry after {@code truncatedLsn}. */
   private void planChunks(List<SealedSegment> segments, long truncatedLsn) {
+    if (segments.isEmpty() && truncatedLsn < start.lsn()) {
+      throw createGapFailure(truncatedLsn + 1, start.lsn() + 1);
+    }
     if (!segments.isEmpty() && segments.getFirst().firstLsn() > truncatedLsn + 1) {
       throw createGapFailure(truncatedLsn + 1, segments.getFirst().firstLsn());
     }
@@ -139,17 +170,23 @@ final class LogReplay {
                 consumer.reserveMemory(sizeBytes);
               }
             });
-    for (long offset = 0; offset < segment.sizeBytes(); offset += CHUNK_BYTES) {
-      int length = (int) Math.min(CHUNK_BYTES, segment.sizeBytes() - offset);
-      boolean checksEnd = endLsn != NO_END_LSN && offset + length == segment.sizeBytes();
-      long minNextLsn = checksEnd ? endLsn : segment.firstLsn();
+    long offset = segment.startOffset();
+    boolean isShort =
+        offset > 0 && segment.sizeBytes() - offset <= MAX_PREFETCHED_CHUNKS * TAIL_CHUNK_BYTES;
+    long requiredEndLsn = endLsn == NO_END_LSN ? start.lsn() + 1 : endLsn;
+    do {
+      int length =
+          (int) Math.min(isShort ? TAIL_CHUNK_BYTES : CHUNK_BYTES, segment.sizeBytes() - offset);
+      long minNextLsn =
+          offset + length == segment.sizeBytes() ? requiredEndLsn : segment.firstLsn();
       unreadChunks.add(
           new Chunk(
               segment.fileId(),
               offset,
               length,
               bytes -> decodeChunk(decoder, bytes, 0, minNextLsn)));
-    }
+      offset += length;
+    } while (offset < segment.sizeBytes());
   }
 
   /** A chunk may decompress to 250 times its size, so the consumer can pause it at any batch. */

@@ -41,6 +41,12 @@ public interface LogService {
    */
   CompletableFuture<Void> replayLog(long logId, long fromLsn, EntryConsumer consumer);
 
+  /**
+   * As {@link #replayLog}, for the entries after {@code position}, and reads little else. Fails
+   * with {@code CORRUPTED} if the sealed log ends before {@code position}.
+   */
+  CompletableFuture<Void> replayTail(long logId, LogPosition position, EntryConsumer consumer);
+
   /** Deletes a fenced log and its segments. */
   CompletableFuture<Void> deleteLog(long logId);
 

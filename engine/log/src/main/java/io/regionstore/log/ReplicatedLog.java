@@ -70,6 +70,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
   private final CompletableFuture<WriteAheadLog> startedFuture = new CompletableFuture<>();
   private final CompletableFuture<Void> fencedFuture = new CompletableFuture<>();
   private @Nullable LogFencedException closedFailure;
+  private LogPosition replayStart = LogPosition.START;
   private boolean isBarrierInFlight;
   private boolean isAwaitingSpace;
   private long lastAppendLatencyNanos = Long.MAX_VALUE;
@@ -140,6 +141,11 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
   @Override
   public long getLastLsn() {
     return batches.getLastLsn();
+  }
+
+  @Override
+  public LogPosition getEndPosition() {
+    return replayStart.withLsn(getLastLsn());
   }
 
   @Override
@@ -280,16 +286,18 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     boolean carriesBarriers = barriers.hasUnsent() && lastAppendLatencyNanos <= intervalNanos;
     long barrierSequence = carriesBarriers ? barriers.markSent() : 0;
     long sendNanos = loop.getMonotonicNanos();
+    int encodedBytes = encoded.limit();
     appendPacer.recordSend(intervalNanos);
     // The next append is due first, and can carry the barriers that arrive until then.
     barrierPacer.recordSend(intervalNanos + groupCommitIntervalNanos / 2);
     awaitResponse(
         segment,
-        segment.getWriter().append(encoded.array(), 0, encoded.limit()),
+        segment.getWriter().append(encoded.array(), 0, encodedBytes),
         () -> {
           lastAppendLatencyNanos = loop.getMonotonicNanos() - sendNanos;
           batches.removeDurableBatch(batch);
-          segment.recordDurable(batch, lastResponseNanos);
+          segment.recordDurable(batch, encodedBytes, lastResponseNanos);
+          replayStart = segment.findReplayStart().orElse(replayStart);
           scheduleBatch(/* isContended= */ true);
           batch.getDurableFuture().complete(null);
           barriers.completeThrough(barrierSequence);

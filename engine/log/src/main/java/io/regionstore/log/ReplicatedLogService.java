@@ -21,6 +21,7 @@ import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,6 +40,7 @@ public final class ReplicatedLogService implements LogService {
   private final FileService fileService;
   private final LogRecordStore records;
   private final FencedLogCache fencedLogs;
+  private final Map<Long, CompletableFuture<Void>> runningFencesByLogId = new HashMap<>();
 
   public ReplicatedLogService(ProcessContext context, FileService fileService) {
     this.context = context;
@@ -72,6 +74,15 @@ public final class ReplicatedLogService implements LogService {
 
   @Override
   public CompletableFuture<Void> fenceLog(long logId) {
+    if (fencedLogs.findLog(logId).isPresent()) {
+      return Futures.completedVoid();
+    }
+    return runningFencesByLogId
+        .computeIfAbsent(logId, this::fenceRecordAndSegments)
+        .whenComplete((_, _) -> runningFencesByLogId.remove(logId));
+  }
+
+  private CompletableFuture<Void> fenceRecordAndSegments(long logId) {
     return fenceRecord(logId)
         .thenCompose(
             fenced -> {
@@ -96,7 +107,19 @@ public final class ReplicatedLogService implements LogService {
 
   @Override
   public CompletableFuture<Void> replayLog(long logId, long fromLsn, EntryConsumer consumer) {
-    var replay = new LogReplay(environment, fileService, logId, fromLsn, consumer);
+    return runReplay(
+        logId,
+        new LogReplay(environment, fileService, logId, fromLsn, LogPosition.START, consumer));
+  }
+
+  @Override
+  public CompletableFuture<Void> replayTail(
+      long logId, LogPosition position, EntryConsumer consumer) {
+    return runReplay(
+        logId, new LogReplay(environment, fileService, logId, position.lsn(), position, consumer));
+  }
+
+  private CompletableFuture<Void> runReplay(long logId, LogReplay replay) {
     return fencedLogs
         .takeLog(logId)
         .map(log -> replay.replaySegments(log.getRecord(), log.getSegmentRecordsMap()))

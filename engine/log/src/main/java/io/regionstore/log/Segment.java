@@ -2,6 +2,7 @@ package io.regionstore.log;
 
 import io.regionstore.fileservice.FileWriter;
 import java.time.Duration;
+import java.util.Optional;
 
 /** A segment file as its writer knows it. Owned by the event loop. */
 final class Segment {
@@ -12,6 +13,8 @@ final class Segment {
   private long firstDurableNanos;
   private long durableBytes;
   private long lastDurableLsn;
+  private long storedBytes;
+  private boolean hasFragment;
   private boolean hasFailed;
 
   Segment(FileWriter writer) {
@@ -40,7 +43,18 @@ final class Segment {
     return durableBytes > 0 && nowNanos - firstDurableNanos > MAX_AGE.toNanos();
   }
 
-  void recordDurable(Batch batch, long nowNanos) {
+  /** Returns the end of the durable batches, unless a later batch may need a fragment in them. */
+  Optional<LogPosition> findReplayStart() {
+    return hasFragment
+        ? Optional.empty()
+        : Optional.of(
+            new LogPosition(lastDurableLsn, getFileId(), storedBytes, lastDurableLsn + 1));
+  }
+
+  /** {@code encodedBytes} is the size of {@code batch} in the file. */
+  void recordDurable(Batch batch, int encodedBytes, long nowNanos) {
+    storedBytes += encodedBytes;
+    hasFragment |= batch.hasFragment();
     if (durableBytes == 0) {
       firstDurableNanos = nowNanos;
     }

@@ -27,6 +27,9 @@ public interface WriteAheadLog {
   /** Returns the LSN of the last append, or 0. */
   long getLastLsn();
 
+  /** Returns the position after the last append, for {@link LogService#replayTail}. */
+  LogPosition getEndPosition();
+
   /** Completes once all entries up to {@code lsn} are fsynced on two replicas. */
   CompletableFuture<Void> awaitDurable(long lsn);
 

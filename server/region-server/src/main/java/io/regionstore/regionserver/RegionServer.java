@@ -188,12 +188,36 @@ public final class RegionServer implements Service {
     transport.serve(
         ClusterMethods.MAINTAIN_TABLE,
         request -> getHost(request.getServerId()).maintainTable(request));
+    serveFollowerMethods(transport);
     serveBackupMethods(transport);
     joinCluster();
     coordinationProbe.startProbing(
         () -> !isDraining, new MasterRegistry(process.coordinationStore())::read);
     masterProbe.startProbing(() -> !isDraining, master::probe);
     return Futures.completedVoid();
+  }
+
+  private void serveFollowerMethods(Transport transport) {
+    transport.serve(
+        ClusterMethods.SET_FOLLOWERS,
+        request -> {
+          getHost(request.getServerId()).getShipper().setFollowers(request.getFollowersList());
+          return completedFuture(Empty.getDefaultInstance());
+        });
+    transport.serve(
+        ClusterMethods.SHIP_ROWS,
+        request -> {
+          if (isDraining) {
+            return Futures.fail(ErrorCode.UNAVAILABLE, process.name() + " is draining");
+          }
+          getHost(request.getServerId()).getFollower().addRows(request);
+          return completedFuture(Empty.getDefaultInstance());
+        });
+    transport.serve(
+        ClusterMethods.PREPARE_TAKEOVER,
+        request ->
+            completedFuture(
+                getHost(request.getServerId()).getFollower().prepareTakeover(request.getLogId())));
   }
 
   private void serveBackupMethods(Transport transport) {

@@ -57,7 +57,9 @@ import io.regionstore.region.maintenance.DeletedRowScheduler;
 import io.regionstore.region.maintenance.FlushScheduler;
 import io.regionstore.region.maintenance.Flusher;
 import io.regionstore.region.maintenance.RangeMaintainer;
+import io.regionstore.region.recovery.LogFollower;
 import io.regionstore.region.recovery.LogReplayer;
+import io.regionstore.region.recovery.LogShipper;
 import io.regionstore.region.recovery.ReplayWarmup;
 import io.regionstore.region.request.MultiScanHandler;
 import io.regionstore.region.request.RangeDeleteHandler;
@@ -111,6 +113,8 @@ public final class RegionHost {
   private final WriteHandler writeHandler;
   private final UpdateHandler updateHandler;
   private final RangeDeleteHandler rangeDeleteHandler;
+  private final LogShipper shipper;
+  private final LogFollower follower;
   private final RegionOpener opener;
   private final RegionReleaser releaser;
   private final RegionAcceptor acceptor;
@@ -147,6 +151,7 @@ public final class RegionHost {
             new RegionIndex(),
             new TimestampSource(cluster),
             new RequestStatistics(process.environment().getEventLoop(), log.getLogId()),
+            new ArrayList<>(),
             new ArrayList<>());
 
     var heldRequests = new HeldRequests(process.environment().getEventLoop());
@@ -184,12 +189,15 @@ public final class RegionHost {
     splitter =
         new Splitter(host, new SplitJournal(process.coordinationStore()), commitQueue, idAllocator);
     merger = new Merger(host, flusher, commitQueue, idAllocator);
+    shipper = new LogShipper(host, process.transport());
+    follower = new LogFollower(host);
+    follower.start();
     opener =
         new RegionOpener(
             host,
             fileService,
             commitQueue,
-            new LogReplayer(host, logService, flusher, jobCommitter),
+            new LogReplayer(host, logService, flusher, jobCommitter, follower),
             flusher,
             heldRequests);
     releaser = new RegionReleaser(host, process.transport(), flusher, commitQueue);
@@ -258,6 +266,14 @@ public final class RegionHost {
    */
   public CompletableFuture<Void> openRegions(List<RegionRecord> records) {
     return opener.openRegions(records).thenRun(() -> records.forEach(this::checkIsHosted));
+  }
+
+  public LogShipper getShipper() {
+    return shipper;
+  }
+
+  public LogFollower getFollower() {
+    return follower;
   }
 
   /** Moves a region to the target of {@code request}. */
@@ -389,6 +405,7 @@ public final class RegionHost {
         "log.stall.seconds",
         "How long the oldest log append has waited",
         host.log().getStallDuration().toMillis() / 1e3);
+    follower.reportMetrics(sink);
     sink.addGauge("running.flushes", "Running flushes", flusher.getRunningCount());
     sink.addGauge("running.compactions", "Running compactions", compactor.getRunningCount());
     splitter.getTracker().reportMetrics(sink);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.regionstore.log.LogService;
+import io.regionstore.master.membership.Placement;
 import io.regionstore.master.membership.ServerMonitor;
 import io.regionstore.master.membership.ServerSession;
 import io.regionstore.master.store.MetadataRows;
@@ -22,8 +23,11 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,6 +63,8 @@ public final class ServerRecovery {
   private final Reconciler reconciler;
   private final TakeoverScheduler scheduler;
   private final TakeoverPriorities priorities;
+  private final Followers followers;
+  private final Map<Long, List<Followers.Candidate>> candidatesByServerId = new HashMap<>();
   private final Map<Long, Long> startNanosByServerId = new HashMap<>();
   private final Map<Long, Long> fenceStartNanosByLogId = new HashMap<>();
   private final Map<Long, String> fenceFailuresByLogId = new HashMap<>();
@@ -81,11 +87,13 @@ public final class ServerRecovery {
     this.reconciler = reconciler;
     this.priorities = priorities;
     scheduler = new TakeoverScheduler(term, state, monitor);
+    followers = new Followers(term, state, monitor);
   }
 
   public void start() {
     monitor.setDeathListener(this::recoverServer);
     scheduler.start();
+    followers.start();
     // An earlier term may have revoked these servers, and ended before it fenced them.
     var revokedIds = new TreeSet<>(state.listDeadOwnerIds());
     revokedIds.addAll(state.getGarbageLogIds());
@@ -157,18 +165,22 @@ public final class ServerRecovery {
       if (Reconciler.needsSeveralBatches(state.getOwnedRegions(serverId))) {
         monitor.getReplayPeriod().recordBulkTakeover();
       }
+      CompletableFuture<List<Followers.Candidate>> candidates = followers.prepareTakeover(serverId);
       term.runInBackground(
-          revokeServer(serverId)
-              .thenCompose(_ -> fenceLog(serverId))
-              .thenCompose(_ -> reassignRegions(serverId))
+          CompletableFuture.allOf(revokeServer(serverId), fenceLog(serverId))
+              .thenCompose(_ -> term.bind(candidates))
+              .thenCompose(prepared -> reassignRegions(serverId, prepared))
               .whenComplete((_, _) -> startNanosByServerId.remove(serverId)),
           "recovering serverId=" + serverId);
     }
   }
 
   /** Steps 3 to 5. */
-  private CompletableFuture<Void> reassignRegions(long serverId) {
-    return reassignRemainingRegions(serverId, /* hadSplits= */ false, /* wasPriorityOnly= */ false);
+  private CompletableFuture<Void> reassignRegions(
+      long serverId, List<Followers.Candidate> candidates) {
+    candidatesByServerId.put(serverId, candidates);
+    return reassignRemainingRegions(serverId, /* hadSplits= */ false, /* wasPriorityOnly= */ false)
+        .whenComplete((_, _) -> candidatesByServerId.remove(serverId));
   }
 
   private CompletableFuture<Void> awaitPriorityOpening(List<RegionRecord> records) {
@@ -217,15 +229,16 @@ public final class ServerRecovery {
   }
 
   /**
-   * Step 2, after which the incarnation acknowledges nothing. A server that still runs learns from
-   * it to register again. It is tried until it succeeds: a file server that a seal needs may
-   * return.
+   * Step 2, beside step 1, after which the incarnation acknowledges nothing. A server that still
+   * runs learns from it to register again. It is tried until it succeeds: a file server that a seal
+   * needs may return.
    */
   private CompletableFuture<Void> fenceLog(long logId) {
     fenceStartNanosByLogId.putIfAbsent(logId, term.getNowNanos());
     return term.retryFor(FENCE_WARNING_INTERVAL, () -> logService.fenceLog(logId))
         .thenRun(
             () -> {
+              LOGGER.info("fenced logId={}", logId);
               fenceStartNanosByLogId.remove(logId);
               fenceFailuresByLogId.remove(logId);
               monitor.recordFence(logId);
@@ -251,19 +264,31 @@ public final class ServerRecovery {
   }
 
   /**
-   * Step 4, the commit point. Equal shares replay fastest, and the balancer corrects them later.
+   * Step 4, the commit point. A region goes to the follower that has its rows. Equal shares of the
+   * others replay fastest, and the balancer corrects them later.
    */
   private CompletableFuture<List<RegionRecord>> commitTakeover(
       long serverId, List<Long> newOwnerIds, boolean isPriorityOnly) {
     term.reachFailpoint(Failpoint.TAKEOVER_LOG_FENCED);
+    List<Followers.Candidate> candidates = listAvailableCandidates(serverId);
     var records = new ArrayList<RegionRecord>();
+    int replayedCount = 0;
     for (RegionRecord record : priorities.selectNextBatch(serverId, isPriorityOnly)) {
-      long newOwnerId = newOwnerIds.get(records.size() % newOwnerIds.size());
+      Optional<Followers.Candidate> follower =
+          candidates.stream().filter(it -> it.coverage().coversRegion(record)).findFirst();
+      long newOwnerId =
+          follower.isPresent()
+              ? follower.get().serverId()
+              : newOwnerIds.get(replayedCount++ % newOwnerIds.size());
       reconciler.recordUnservedDuration(record, getUnservedDuration(record));
       records.add(RecordTransitions.takeOver(record, newOwnerId));
     }
-    LOGGER.info("reassigning {} regions of serverId={}", records.size(), serverId);
-    newOwnerIds.forEach(monitor::recordTakeover);
+    LOGGER.info(
+        "reassigning {} regions of serverId={}, {} of them to followers",
+        records.size(),
+        serverId,
+        records.size() - replayedCount);
+    records.stream().map(RegionRecord::getOwnerId).distinct().forEach(monitor::recordTakeover);
     if (records.size() < state.getOwnedRegions(serverId).size()) {
       monitor.getReplayPeriod().recordBulkTakeover();
     }
@@ -271,6 +296,16 @@ public final class ServerRecovery {
         .update(edit -> records.forEach(record -> edit.putRow(MetadataRows.of(record))))
         .thenRun(() -> term.reachFailpoint(Failpoint.TAKEOVER_COMMITTED))
         .thenApply(_ -> records);
+  }
+
+  private List<Followers.Candidate> listAvailableCandidates(long serverId) {
+    Set<Long> targetIds =
+        Placement.excludeSlowServers(monitor.listTakeoverTargets()).stream()
+            .map(ServerSession::getId)
+            .collect(Collectors.toSet());
+    return candidatesByServerId.getOrDefault(serverId, List.of()).stream()
+        .filter(candidate -> targetIds.contains(candidate.serverId()))
+        .toList();
   }
 
   /**

@@ -11,6 +11,7 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.PeriodicTasks;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.storage.Memtable;
 import io.regionstore.storage.StorageEngine;
 import io.regionstore.storage.StorageSettings;
 import io.regionstore.storage.StorageTimes;
@@ -32,7 +33,13 @@ public record HostContext(
     RegionIndex regions,
     TimestampSource timestamps,
     RequestStatistics statistics,
-    List<CheckTimer> checkTimers) {
+    List<CheckTimer> checkTimers,
+    List<EntryListener> entryListeners) {
+  /** Observes each {@link LogEntry} of the host, right after its append. */
+  public interface EntryListener {
+    /** The entry is in the first {@code length} bytes of {@code entry}, only during the call. */
+    void handleEntry(long lsn, Memtable memtable, byte[] entry, int length);
+  }
 
   /** Returns this host's part of {@code processLimitBytes}, which all shards divide equally. */
   public long getShardLimitBytes(long processLimitBytes) {
@@ -102,9 +109,15 @@ public record HostContext(
     checkTimers.forEach(CheckTimer::scheduleCheck);
   }
 
-  /** Appends the first {@code length} bytes of {@code entry} to the log. */
-  public void appendLogEntry(byte[] entry, int length) {
-    log.append(entry, 0, length);
+  /**
+   * Appends the first {@code length} bytes of {@code entry} to the log. The hosted regions have the
+   * entry's rows in {@code memtable}.
+   */
+  public void appendLogEntry(Memtable memtable, byte[] entry, int length) {
+    long lsn = log.append(entry, 0, length);
+    for (EntryListener listener : entryListeners) {
+      listener.handleEntry(lsn, memtable, entry, length);
+    }
     for (CheckTimer timer : checkTimers) {
       timer.recordWrite(length);
     }

@@ -32,6 +32,19 @@ public final class RegionSettings {
           "256MiB",
           "The log size above which a server flushes the tables with the oldest entries. It bounds"
               + " the replay after a crash. Writes are rejected at four times this size.");
+  public static final Setting<Boolean> LOG_SHIPPING =
+      Setting.ofBoolean(
+          "region.log-shipping",
+          "true",
+          "Whether a server sends its unflushed rows to followers, which take over its regions without replaying its log. It costs one uncompressed transfer of each row.");
+
+  /** At 1 byte, a follower inserts each row at once. journal/log-followers.md has the costs. */
+  public static final Setting<Long> FOLLOWER_BACKLOG =
+      Setting.ofSize(
+          "region.follower-backlog",
+          "64MiB",
+          "The rows of one server that a follower keeps unsorted until a takeover. A smaller size shortens the takeover, and costs CPU time for each further row.");
+
   public static final Setting<Integer> MAX_FILE_COUNT =
       Setting.ofCount(
           "region.max-file-count",
@@ -83,6 +96,8 @@ public final class RegionSettings {
           MEMTABLE_MEMORY,
           FLUSH_SIZE,
           LOG_MAX_SIZE,
+          LOG_SHIPPING,
+          FOLLOWER_BACKLOG,
           MAX_FILE_COUNT,
           MAX_CONCURRENT_FLUSHES,
           MAX_CONCURRENT_COMPACTIONS,

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -36,15 +37,26 @@ public final class LogReplayer {
   private final LogService logService;
   private final Flusher flusher;
   private final JobCommitter jobCommitter;
+  private final LogFollower follower;
   private final ReplayBudget budget;
 
   public LogReplayer(
-      HostContext host, LogService logService, Flusher flusher, JobCommitter jobCommitter) {
+      HostContext host,
+      LogService logService,
+      Flusher flusher,
+      JobCommitter jobCommitter,
+      LogFollower follower) {
+    this.follower = follower;
     this.host = host;
     this.logService = logService;
     this.flusher = flusher;
     this.jobCommitter = jobCommitter;
     budget = new ReplayBudget(host);
+  }
+
+  /** Returns a test of whether a region needs only the tail of a log that this host follows. */
+  public Predicate<RegionRecord> createCoverageTest() {
+    return follower.createCoverageTest();
   }
 
   /**
@@ -103,9 +115,17 @@ public final class LogReplayer {
       return Futures.completedVoid();
     }
     var spilledFiles = new SpilledFiles(host, flusher, jobCommitter, regions);
+    LogCopy copy = follower.takeCopy(logIds.getLast(), regions);
     var recovery =
         new ReplayAttempt(
-            host, logService, budget, largeEntries, spilledFiles, regions, hasSpillFailed.get());
+            host,
+            logService,
+            budget,
+            largeEntries,
+            spilledFiles,
+            regions,
+            hasSpillFailed.get(),
+            copy);
     return CompletableFuture.allOf(
             budget.runReplay(largeEntries, () -> recovery.replayLogs(logIds)), claims)
         .whenComplete(
@@ -114,6 +134,8 @@ public final class LogReplayer {
                 hasSpillFailed.compareAndSet(
                     false, spilledFiles.hasSpilled() && !largeEntries.isRefused());
                 recovery.discardRows();
+              } else if (copy != null) {
+                follower.recordOpenedRegions(regions.size());
               }
             })
         .thenCompose(_ -> recovery.installRows());

@@ -15,8 +15,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,11 +41,15 @@ final class ReplayAttempt {
   private final LargeEntryReservation largeEntries;
   private final SpilledFiles spilledFiles;
   private final boolean defersSpill;
+
+  /** Has the rows of the only log through its position. The buffers then get only the tail. */
+  private final @Nullable LogCopy copy;
+
   private final ReplayMemory memory = new ReplayMemory();
   private final List<RecoveryBuffer> buffers = new ArrayList<>();
   private final Map<Region, RecoveryBuffer> buffersByRegion = new LinkedHashMap<>();
 
-  /** The {@code regions} of each table are in key order. */
+  /** The {@code regions} of each table are in key order. The attempt releases {@code copy}. */
   ReplayAttempt(
       HostContext host,
       LogService logService,
@@ -51,7 +57,9 @@ final class ReplayAttempt {
       LargeEntryReservation largeEntries,
       SpilledFiles spilledFiles,
       List<Region> regions,
-      boolean defersSpill) {
+      boolean defersSpill,
+      @Nullable LogCopy copy) {
+    this.copy = copy;
     this.defersSpill = defersSpill;
     this.host = host;
     this.logService = logService;
@@ -68,7 +76,8 @@ final class ReplayAttempt {
     if (!host.isRunning()) {
       return failAsFenced();
     }
-    CompletableFuture<Void> replay = replayLogsFrom(logIds, 0);
+    CompletableFuture<Void> replay =
+        copy == null ? replayLogsFrom(logIds, 0) : replayTail(logIds.getFirst(), copy);
     // After a failure too, the insertions end before the memtables are released.
     return Futures.awaitEnd(replay)
         .thenCompose(_ -> drainBuffers())
@@ -84,6 +93,9 @@ final class ReplayAttempt {
   /** Gives the replayed rows to the regions, each of which is claimed or no longer owned. */
   CompletableFuture<Void> installRows() {
     if (!spilledFiles.hasSpilled()) {
+      if (copy != null) {
+        copy.installMemtables(buffersByRegion.keySet().stream().filter(Region::isOwned).toList());
+      }
       // Even an empty memtable is kept: its flush releases the earlier owners' logs.
       buffersByRegion.forEach(
           (region, buffer) -> {
@@ -105,6 +117,9 @@ final class ReplayAttempt {
 
   private void releaseMemtables() {
     buffers.forEach(buffer -> buffer.getMemtable().release());
+    if (copy != null) {
+      copy.release();
+    }
   }
 
   private void createBuffers(long tableId, List<Region> regions) {
@@ -127,8 +142,7 @@ final class ReplayAttempt {
       return Futures.completedVoid();
     }
     long logId = logIds.get(redoIndex);
-    List<EntryRouter.Target> targets =
-        buffersByRegion.keySet().stream().map(region -> createTarget(region, redoIndex)).toList();
+    List<EntryRouter.Target> targets = createTargets(redoIndex);
     long fromLsn = targets.stream().mapToLong(EntryRouter.Target::fromLsn).min().orElseThrow();
     var router = new EntryRouter(targets, this::awaitCapacity, largeEntries::reserveEntry);
     long startNanos = host.environment().getEventLoop().getMonotonicNanos();
@@ -136,6 +150,30 @@ final class ReplayAttempt {
         .replayLog(logId, fromLsn, router)
         .thenRun(() -> finishLog(logId, router, startNanos))
         .thenCompose(_ -> replayLogsFrom(logIds, redoIndex + 1));
+  }
+
+  private CompletableFuture<Void> replayTail(long logId, LogCopy prefix) {
+    long startNanos = host.environment().getEventLoop().getMonotonicNanos();
+    CompletableFuture<Void> insertions = prefix.completeMemtables();
+    Set<Long> incompleteTableIds = prefix.listIncompleteTableIds();
+    if (buffersByRegion.keySet().stream()
+        .map(Region::getTableId)
+        .anyMatch(incompleteTableIds::contains)) {
+      return Futures.fail(
+          ErrorCode.UNAVAILABLE, "the copy needs newer schemas of tableIds=" + incompleteTableIds);
+    }
+    var router = new EntryRouter(createTargets(0), this::awaitCapacity, largeEntries::reserveEntry);
+    return logService
+        .replayTail(logId, prefix.getPosition(), router)
+        .thenRun(() -> finishLog(logId, router, startNanos))
+        .thenCompose(_ -> insertions)
+        .whenCompleteAsync((_, _) -> {}, host.environment().getEventLoop());
+  }
+
+  private List<EntryRouter.Target> createTargets(int redoIndex) {
+    return buffersByRegion.keySet().stream()
+        .map(region -> createTarget(region, redoIndex))
+        .toList();
   }
 
   private EntryRouter.Target createTarget(Region region, int redoIndex) {
@@ -177,6 +215,11 @@ final class ReplayAttempt {
   private CompletableFuture<Void> spillMemtables() {
     if (!host.isRunning()) {
       return failAsFenced();
+    }
+    if (copy != null) {
+      // The files would hold newer rows than the memtables of the copy.
+      return Futures.fail(
+          ErrorCode.UNAVAILABLE, "the copy and the log's tail exceed the memtable memory");
     }
     LOGGER.info("Spilling {} bytes of replayed rows to files", memory.getMemtableBytes());
     return spilledFiles

@@ -1,5 +1,7 @@
 package io.regionstore.region.request;
 
+import static java.util.Objects.requireNonNull;
+
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.TableSchema;
@@ -109,7 +111,10 @@ public final class RowApplier {
   void endBatch() {
     if (logEntry.getLength() > LogEntry.HEADER_BYTES) {
       LogEntry.finish(logEntry, host.timestamps().getLastTimestampMicros(batchTableId));
-      host.appendLogEntry(logEntry.getArray(), logEntry.getLength());
+      host.appendLogEntry(
+          requireNonNull(host.regions().findActiveMemtable(batchTableId)),
+          logEntry.getArray(),
+          logEntry.getLength());
     }
     if (logEntry.getArray().length > RETAINED_BUFFER_BYTES) {
       releaseIdleBuffer();

@@ -103,8 +103,9 @@ public final class RegionAcceptor {
     while (rows.advance()) {
       memtable.addRecoveredEntry(rows, schema);
     }
-    long lsn = host.log().append(logEntry, 0, logEntry.length);
+    long lsn = host.log().getLastLsn() + 1;
     region.addFrozenMemtable(memtable, lsn, lsn);
+    host.appendLogEntry(memtable, logEntry, logEntry.length);
   }
 
   private CompletableFuture<Void> commitOwnership(List<Region> regions, long fromLsn) {

@@ -23,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
@@ -68,6 +69,14 @@ public final class RegionOpener {
 
   /** Completes when each region serves, or has turned out to belong to another server. */
   public CompletableFuture<Void> openRegions(List<RegionRecord> records) {
+    // Regions that open together serve together, and the covered ones need not wait for a replay.
+    Predicate<RegionRecord> isCovered = replayer.createCoverageTest();
+    return CompletableFuture.allOf(
+        openTogether(records.stream().filter(isCovered).toList()),
+        openTogether(records.stream().filter(isCovered.negate()).toList()));
+  }
+
+  private CompletableFuture<Void> openTogether(List<RegionRecord> records) {
     var job = new Job();
     var completions = new ArrayList<CompletableFuture<Void>>();
     var newRegions = new ArrayList<Region>();

@@ -153,7 +153,9 @@ public final class Node {
           }
 
           @Override
-          public void addCounter(String name, String description, double value, String... labels) {}
+          public void addCounter(String name, String description, double value, String... labels) {
+            addGauge(name, description, value, labels);
+          }
 
           @Override
           public void addHistogram(

@@ -208,6 +208,7 @@ public final class SimulatedCluster {
             simulation.getSeed() % 4 == 0 ? "32MiB" : "128KiB")
         .withValue(
             FileServiceSettings.RECYCLED_SPACE, simulation.getSeed() % 3 == 0 ? "1GiB" : "512KiB")
+        .withValue(RegionSettings.FOLLOWER_BACKLOG, simulation.getSeed() % 5 < 2 ? "1KiB" : "1MiB")
         .withValue(RegionSettings.FLUSH_SIZE, choose("2KiB", "8KiB", "1MiB"))
         .withValue(RegionSettings.LOG_MAX_SIZE, choose("32KiB", "256KiB"))
         .withValue(StorageSettings.BLOCK_SIZE, choose("256B", "1KiB"))
