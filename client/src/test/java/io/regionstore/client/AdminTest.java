@@ -153,7 +153,15 @@ class AdminTest extends SimulatedClientTest {
     assertThat(await(admin.checkCluster()))
         .isEqualTo(
             new CheckResult(
-                List.of("AVAILABLE: a wait", "TILING: a gap"), 0, 0, 7, List.of(), List.of()));
+                List.of("AVAILABLE: a wait", "TILING: a gap"),
+                0,
+                0,
+                7,
+                List.of(),
+                List.of(),
+                0,
+                0,
+                0));
   }
 
   @Test

@@ -14,6 +14,9 @@ public final class CheckReports {
         .setSplitsInTransition(UNKNOWN_COUNT)
         .setUnderReplicatedFiles(UNKNOWN_COUNT)
         .setGarbageFiles(UNKNOWN_COUNT)
+        .setErasureCodedFiles(UNKNOWN_COUNT)
+        .setLogicalBytes(UNKNOWN_COUNT)
+        .setDiskBytes(UNKNOWN_COUNT)
         .build();
   }
 }

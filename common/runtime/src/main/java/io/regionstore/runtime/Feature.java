@@ -8,7 +8,10 @@ import java.util.Arrays;
  */
 public enum Feature {
   /** The records of backup jobs on object storage. */
-  BACKUP_JOBS(2);
+  BACKUP_JOBS(2),
+
+  /** Shards on file servers, and the catalog records that list them. */
+  ERASURE_CODING(3);
 
   /** The level of a cluster that release 0.3.0 or an earlier one has created. */
   public static final int BASE_LEVEL = 1;

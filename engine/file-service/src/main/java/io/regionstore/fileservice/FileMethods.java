@@ -5,6 +5,8 @@ import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.regionstore.fileservice.disk.Page;
+import io.regionstore.fileservice.wire.BuildRequest;
+import io.regionstore.fileservice.wire.BuildResponse;
 import io.regionstore.fileservice.wire.CatalogVersionRequest;
 import io.regionstore.fileservice.wire.CopyRequest;
 import io.regionstore.fileservice.wire.CreateRequest;
@@ -57,6 +59,9 @@ public final class FileMethods {
           351, "FenceReplica", TrafficClass.CONTROL, FileRequest.parser(), FenceResponse.parser());
   public static final RpcMethod<CopyRequest, NoContent> COPY =
       defineMethod(352, "CopyReplica", TrafficClass.CONTROL, CopyRequest.parser());
+  public static final RpcMethod<BuildRequest, BuildResponse> BUILD =
+      RpcMethod.ofProtobuf(
+          359, "BuildShard", TrafficClass.CONTROL, BuildRequest.parser(), BuildResponse.parser());
   public static final RpcMethod<FileRequest, NoContent> DELETE =
       defineMethod(353, "DeleteReplica", TrafficClass.CONTROL, FileRequest.parser());
 
@@ -112,7 +117,14 @@ public final class FileMethods {
   static List<RpcMethod<?, ?>> listDiskBoundMethods() {
     var methods =
         new ArrayList<RpcMethod<?, ?>>(
-            List.of(FENCE, COPY, DELETE, DELETE_IF_UNLISTED, LIST_REPLICAS, STORE_CATALOG_VERSION));
+            List.of(
+                FENCE,
+                COPY,
+                BUILD,
+                DELETE,
+                DELETE_IF_UNLISTED,
+                LIST_REPLICAS,
+                STORE_CATALOG_VERSION));
     for (WriterMethods writer : List.of(LOG_SEGMENT_WRITER, STORE_FILE_WRITER)) {
       methods.addAll(List.of(writer.create(), writer.append(), writer.barrier(), writer.finish()));
     }

@@ -81,6 +81,19 @@ public final class FileServiceSettings {
           "The length of a round in which the master moves replicas to emptier disks and into copysets: at least 1s, or `off`. A file moves only after it has existed that long.",
           FileServiceSettings::parseRebalanceInterval);
 
+  public static final Setting<Optional<Duration>> ERASURE_CODING_AGE =
+      new Setting<>(
+          "file-service.erasure-coding-age",
+          "1d",
+          "How long a store file must have been sealed before shards replace its replicas, or `off`. It has no effect with fewer than eight failure domains.",
+          text -> text.equals("off") ? Optional.empty() : Optional.of(Units.parseDuration(text)));
+
+  public static final Setting<Long> ERASURE_CODING_MIN_SIZE =
+      Setting.ofSize(
+          "file-service.erasure-coding-min-size",
+          "1MiB",
+          "A smaller store file keeps its replicas.");
+
   public static final List<Setting<?>> ALL =
       List.of(
           FAILURE_DOMAIN,
@@ -95,7 +108,9 @@ public final class FileServiceSettings {
           SCRUB_PERIOD,
           MIN_REPLICA_RATE,
           REPAIR_DELAY,
-          REBALANCE_INTERVAL);
+          REBALANCE_INTERVAL,
+          ERASURE_CODING_AGE,
+          ERASURE_CODING_MIN_SIZE);
 
   private FileServiceSettings() {}
 

@@ -119,7 +119,10 @@ public final class SimulatedFileCluster {
 
     public Optional<String> findReplicaName(long fileId) {
       return disk.listFiles().stream()
-          .filter(fileName -> fileName.startsWith(fileId + "-") && fileName.endsWith(".replica"))
+          .filter(
+              fileName ->
+                  fileName.startsWith(Long.toUnsignedString(fileId) + "-")
+                      && fileName.endsWith(".replica"))
           .findFirst();
     }
 

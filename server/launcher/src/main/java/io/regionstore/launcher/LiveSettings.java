@@ -39,6 +39,7 @@ final class LiveSettings implements SettingTarget {
       List.of(
           ServerSettings.LOG_LEVEL,
           FileServiceSettings.REPAIR_DELAY,
+          FileServiceSettings.ERASURE_CODING_AGE,
           RegionSettings.MAX_CONCURRENT_FLUSHES,
           RegionSettings.MAX_CONCURRENT_COMPACTIONS,
           RegionSettings.REFERENCE_REWRITE_RATE,

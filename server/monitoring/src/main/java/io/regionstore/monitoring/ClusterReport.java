@@ -1,5 +1,6 @@
 package io.regionstore.monitoring;
 
+import io.regionstore.fileservice.FileHealthReport;
 import io.regionstore.fileservice.FileServerSummary;
 import io.regionstore.master.status.ClusterStatusView;
 import io.regionstore.monitoring.RegionRow.Totals;
@@ -86,13 +87,35 @@ final class ClusterReport {
               sink.addGauge("files", "Files in the catalog", health.fileCount());
               sink.addGauge(
                   "under.replicated.files",
-                  "Files with intact replicas in fewer than three failure domains",
+                  "Files with intact replicas in fewer than three failure domains, or with a missing shard",
                   health.underReplicatedFileCount());
               sink.addGauge(
                   "unavailable.files",
-                  "Files with no reachable intact replica",
+                  "Files with no reachable intact replica, or too few shards",
                   health.unavailableFiles().size());
+              reportUsageMetrics(sink, health.usage());
             });
+  }
+
+  private static void reportUsageMetrics(MetricSink sink, FileHealthReport.Usage usage) {
+    sink.addGauge(
+        "erasure.coded.files", "Files that are stored as shards", usage.erasureCodedFileCount());
+    sink.addGauge(
+        "files.logical.bytes",
+        "The sum of the lengths of all files",
+        (double) usage.logicalBytes());
+    sink.addGauge(
+        "files.disk.bytes",
+        "Replicas and shards on reachable file servers",
+        (double) usage.diskBytes());
+    usage.daysUntilFull().stream()
+        .filter(Double::isFinite)
+        .forEach(
+            days ->
+                sink.addGauge(
+                    "days.until.disks.full",
+                    "At the rate of the last day. Absent unless free space falls",
+                    days));
   }
 
   private static void reportTableMetrics(MetricSink sink, Totals totals, String... labels) {

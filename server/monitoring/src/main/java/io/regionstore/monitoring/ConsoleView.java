@@ -51,10 +51,27 @@ record ConsoleView(
 
   record TableView(String name, Totals totals) {}
 
-  record FileHealthView(int fileCount, int underReplicatedCount, int unavailableCount) {
+  record FileHealthView(
+      int fileCount,
+      int underReplicatedCount,
+      int unavailableCount,
+      int erasureCodedCount,
+      long logicalBytes,
+      long diskBytes,
+      boolean hasForecast,
+      @Nullable Double daysUntilFull) {
     static FileHealthView fromReport(FileHealthReport health) {
+      FileHealthReport.Usage usage = health.usage();
+      double days = usage.daysUntilFull().orElse(Double.POSITIVE_INFINITY);
       return new FileHealthView(
-          health.fileCount(), health.underReplicatedFileCount(), health.unavailableFiles().size());
+          health.fileCount(),
+          health.underReplicatedFileCount(),
+          health.unavailableFiles().size(),
+          usage.erasureCodedFileCount(),
+          usage.logicalBytes(),
+          usage.diskBytes(),
+          usage.daysUntilFull().isPresent(),
+          Double.isFinite(days) ? days : null);
     }
   }
 

@@ -9,6 +9,7 @@ import { renderMaps } from "./maps.js";
 const POLL_INTERVAL_MILLIS = 2000;
 const REQUEST_TIMEOUT_MILLIS = 8000;
 const PROBE_TIMEOUT_MILLIS = 2000;
+const MIN_DAYS_UNTIL_FULL = 14;
 const MAX_FRESH_AGE_MILLIS = 7000;
 const SEVERITIES = { HEALTHY: "good", DEGRADED: "warning", UNAVAILABLE: "bad" };
 const WINDOW_TABS = [["10", "10 min"], ["30", "30 min"], ["60", "1 hour"]];
@@ -29,6 +30,20 @@ function describeFileHealth(health) {
     : "fully replicated";
 }
 
+function describeRedundancy(health) {
+  if (!health?.logicalBytes) return "";
+  const ratio = (health.diskBytes / health.logicalBytes).toFixed(1);
+  return `${ratio}× the files, ${formatCount(health.erasureCodedCount)} erasure-coded`;
+}
+
+function describeForecast(health) {
+  if (!health?.hasForecast) return ["?", "not measured yet"];
+  if (typeof health.daysUntilFull !== "number") return ["–", "free space is not falling"];
+  const days = health.daysUntilFull;
+  return [`${days < 10 ? days.toFixed(1) : formatCount(Math.floor(days))} days`,
+    createText(days < MIN_DAYS_UNTIL_FULL ? "warning" : "muted", "at the last day's rate")];
+}
+
 function renderSummary({ totals, processes, fileHealth, garbageCount }) {
   const downCount = processes.filter((process) => process.state === "DOWN").length;
   const cards = [
@@ -40,6 +55,8 @@ function renderSummary({ totals, processes, fileHealth, garbageCount }) {
     ["Data", formatBytes(totals.sizeBytes), `${formatCount(garbageCount)} garbage files`],
     ["Reference debt", formatBytes(totals.referenceBytes), `${formatCount(totals.referenceCount)} references`],
     ["Files", fileHealth ? formatCount(fileHealth.fileCount) : "?", describeFileHealth(fileHealth)],
+    ["On disk", fileHealth ? formatBytes(fileHealth.diskBytes) : "?", describeRedundancy(fileHealth)],
+    ["Disks full in", ...describeForecast(fileHealth)],
   ];
   updateUnlessSelected("summary", ...cards.map(([title, value, detail]) =>
     createElement("div", {},

@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.stream.IntStream;
 
 /** Snapshots of clusters that are too large, or too damaged, to start in a test. */
@@ -88,7 +89,13 @@ final class Snapshots {
         Duration.ZERO,
         0,
         List.of(),
-        Optional.of(new FileHealthReport(10, serverCount == 0 ? 3 : 0, List.of(), List.of())),
+        Optional.of(
+            new FileHealthReport(
+                10,
+                serverCount == 0 ? 3 : 0,
+                List.of(),
+                List.of(),
+                new FileHealthReport.Usage(4, 2_000_000, 3_300_000, OptionalDouble.of(41.5)))),
         GrowthRestriction.NO_RESTRICTION,
         List.of());
   }

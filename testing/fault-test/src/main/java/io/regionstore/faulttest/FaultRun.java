@@ -91,6 +91,8 @@ final class FaultRun {
         .putSetting("storage.block-cache-size", "8MiB")
         .putSetting("log.segment-size", "512KiB")
         .putSetting("master.garbage-delay", "200ms")
+        .putSetting("file-service.erasure-coding-age", "0s")
+        .putSetting("file-service.erasure-coding-min-size", "1B")
         .putSetting("file-server.journal-file-size", "4MiB")
         .putSetting("file-server.scrub-rate", "32MiB");
   }

@@ -34,6 +34,13 @@ final class HarnessArguments {
       description = "The number of region servers. Give many a --base-port.")
   private @Nullable Integer regionServerCount;
 
+  @Option(
+      names = "--file-servers",
+      paramLabel = "N",
+      description =
+          "The number of file servers. From 8, store files are erasure-coded within seconds. Give many a --base-port.")
+  private @Nullable Integer fileServerCount;
+
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every process.")
   private Map<String, String> settings = new TreeMap<>();
 
@@ -60,6 +67,9 @@ final class HarnessArguments {
 
   FaultyCluster startCluster(Path directory, ClusterOptions options) throws IOException {
     settings.forEach(options::putSetting);
+    if (fileServerCount != null) {
+      options.setFileServerCount(fileServerCount);
+    }
     if (regionServerCount != null) {
       options.setRegionServerCount(regionServerCount);
     }

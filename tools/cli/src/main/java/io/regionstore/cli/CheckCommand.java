@@ -20,6 +20,9 @@ final class CheckCommand extends ClientCommand {
       @Nullable Integer splitsInTransition,
       @Nullable Integer underReplicatedFiles,
       @Nullable Integer garbageFiles,
+      @Nullable Integer erasureCodedFiles,
+      @Nullable Long logicalBytes,
+      @Nullable Long diskBytes,
       List<String> pendingFiles) {}
 
   @Override
@@ -33,6 +36,9 @@ final class CheckCommand extends ClientCommand {
             findKnownCount(result.splitsInTransition()),
             findKnownCount(result.underReplicatedFiles()),
             findKnownCount(result.garbageFiles()),
+            findKnownCount(result.erasureCodedFiles()),
+            findKnownCount(result.logicalBytes()),
+            findKnownCount(result.diskBytes()),
             result.pendingFiles()));
     if (!result.isOk()) {
       throw new StoreException(
@@ -41,7 +47,7 @@ final class CheckCommand extends ClientCommand {
     }
   }
 
-  private static @Nullable Integer findKnownCount(int count) {
-    return count < 0 ? null : count;
+  private static <T extends Number> @Nullable T findKnownCount(T count) {
+    return count.longValue() < 0 ? null : count;
   }
 }

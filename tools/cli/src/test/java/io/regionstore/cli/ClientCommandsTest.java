@@ -335,11 +335,13 @@ class ClientCommandsTest {
         .atMost(Duration.ofMinutes(1))
         .untilAsserted(
             () ->
-                assertThat(run("check --format json"))
+                assertThat(
+                        run("check --format json").replaceAll("_bytes\":[1-9][0-9]*", "_bytes\":N"))
                     .isEqualToIgnoringNewLines(
                         """
                         {"ok":true,"violations":[],"warnings":[],"splits_in_transition":0,
-                        "under_replicated_files":0,"garbage_files":0,"pending_files":[]}
+                        "under_replicated_files":0,"garbage_files":0,"erasure_coded_files":0,
+                        "logical_bytes":N,"disk_bytes":N,"pending_files":[]}
                         """));
   }
 

@@ -150,7 +150,10 @@ public final class AdminMessages {
         report.getUnderReplicatedFiles(),
         report.getGarbageFiles(),
         List.copyOf(report.getPendingFilesList()),
-        List.copyOf(report.getWarningsList()));
+        List.copyOf(report.getWarningsList()),
+        report.getErasureCodedFiles(),
+        report.getLogicalBytes(),
+        report.getDiskBytes());
   }
 
   public static ClockInfo decodeClockStatus(ClockStatus status) {

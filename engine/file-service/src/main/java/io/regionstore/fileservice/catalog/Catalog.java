@@ -26,6 +26,9 @@ import java.util.stream.IntStream;
 public final class Catalog {
   public static final int FILE_FORMAT_VERSION = 1;
 
+  /** The version of a record that lists shards. */
+  public static final int SHARDED_FILE_FORMAT_VERSION = 2;
+
   /**
    * Version 2 has the fields of version 1, and states that the disk has a journal. It prevents the
    * start of release 0.1.0, which would report every log segment in the journal as empty. Version 3
@@ -126,7 +129,11 @@ public final class Catalog {
 
   private static FileRecord parseFile(String path, byte[] value) {
     return StoredMessages.parseVersioned(
-        FileRecord.parser(), value, path, FileRecord::getFormatVersion, FILE_FORMAT_VERSION);
+        FileRecord.parser(),
+        value,
+        path,
+        FileRecord::getFormatVersion,
+        SHARDED_FILE_FORMAT_VERSION);
   }
 
   private static ServerRecord parseServer(String path, byte[] value) {

@@ -16,6 +16,9 @@ import io.regionstore.fileservice.FileWriter;
 import io.regionstore.fileservice.RangeRequest;
 import io.regionstore.fileservice.catalog.Catalog;
 import io.regionstore.fileservice.catalog.FileRecords;
+import io.regionstore.fileservice.catalog.ShardLayouts;
+import io.regionstore.fileservice.erasure.ConversionPolicy;
+import io.regionstore.fileservice.erasure.ErasureCode;
 import io.regionstore.fileservice.server.FinalLengthRecorder;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.fileservice.wire.FileRequest;
@@ -62,6 +65,8 @@ public final class FileServiceClient implements FileService {
   private final ServerDirectory directory;
   private final ClusterSpace space;
   private final HedgedReader reader;
+  private final ShardReader shardReader;
+  private final ConversionPolicy conversionPolicy;
   private final FinalLengthRecorder finalLengthRecorder;
   private final AwaitedServers awaitedServers;
 
@@ -95,6 +100,8 @@ public final class FileServiceClient implements FileService {
     this.directory = new ServerDirectory(context, catalog);
     this.space = new ClusterSpace(environment.getEventLoop(), directory);
     this.reader = new HedgedReader(context, directory, cache);
+    this.shardReader = new ShardReader(environment, directory, cache);
+    this.conversionPolicy = new ConversionPolicy(context);
     this.finalLengthRecorder = new FinalLengthRecorder(environment, catalog);
     this.awaitedServers = new AwaitedServers(environment.getEventLoop());
     this.metadataWaits = new AwaitedServers(environment.getEventLoop());
@@ -121,6 +128,10 @@ public final class FileServiceClient implements FileService {
    */
   public void retainCachedFiles(Set<Long> usedFileIds) {
     cache.retainFiles(usedFileIds);
+    if (ErasureCode.selectCode(directory.countMemberDomains()).isPresent()) {
+      // A conversion removes every replica, so a read with the old record would need the catalog.
+      var _ = cache.reloadFiles(conversionPolicy.createDuePredicate(), environment.getRandom());
+    }
   }
 
   public int getCachedFileCount() {
@@ -348,6 +359,22 @@ public final class FileServiceClient implements FileService {
         .thenRun(() -> {});
   }
 
+  /**
+   * As {@link #advanceCatalogVersions}, for every operational server. Fails with {@code
+   * UNAVAILABLE} unless two have synced their version.
+   */
+  public CompletableFuture<Void> advanceAllCatalogVersions() {
+    return epochCheck
+        .advanceVersions(directory.getServers())
+        .thenCompose(
+            isSynced ->
+                isSynced
+                    ? Futures.completedVoid()
+                    : Futures.fail(
+                        ErrorCode.UNAVAILABLE,
+                        "fewer than 2 file servers have synced a catalog version"));
+  }
+
   public Catalog getCatalog() {
     return catalog;
   }
@@ -387,6 +414,10 @@ public final class FileServiceClient implements FileService {
             .setFormatVersion(Catalog.FILE_FORMAT_VERSION)
             .setIsLogSegment(kind == FileKind.LOG_SEGMENT)
             .setCreatorId(creatorId)
+            .setWriteTimeSeconds(
+                kind == FileKind.LOG_SEGMENT
+                    ? 0
+                    : ConversionPolicy.getWallClockSeconds(environment))
             .addAllReplicas(servers.stream().map(FileRecords::createLocation).toList())
             .build();
     // The record comes first, so a replica without a record belongs to a deleted file.
@@ -480,7 +511,13 @@ public final class FileServiceClient implements FileService {
   /** As {@link #sealRecord}, and saves the read if the record is still {@code createdFile}. */
   private CompletableFuture<Long> sealNewRecord(long fileId, FileRecord createdFile, long length) {
     return catalog
-        .replaceFile(fileId, 0, createdFile.toBuilder().setSealedLength(length).build())
+        .replaceFile(
+            fileId,
+            0,
+            createdFile.toBuilder()
+                .setSealedLength(length)
+                .setWriteTimeSeconds(ConversionPolicy.getWallClockSeconds(environment))
+                .build())
         .thenCompose(file -> confirmSeal(fileId, file.value()))
         .exceptionallyCompose(_ -> sealRecord(fileId, length));
   }
@@ -519,22 +556,31 @@ public final class FileServiceClient implements FileService {
 
   /** Deletes the record. Repair removes the replicas whose servers miss the call that follows. */
   private CompletableFuture<Void> deleteRecordAndReplicas(long fileId, FileRecord file) {
-    FileRequest request = FileRequest.newBuilder().setFileId(fileId).build();
+
     // A log's older record would list the segment. References to store files are in the metadata.
     CompletableFuture<?> check =
         file.getIsLogSegment()
             ? epochCheck.advanceVersions(directory.getServers(file))
-            : epochCheck.checkServers(directory.getServers(file));
+            : epochCheck.checkServers(
+                file.hasShards()
+                    ? directory.getServers(file.getShards())
+                    : directory.getServers(file));
     return check
         .thenCompose(_ -> catalog.deleteFile(fileId))
         .thenRun(
             () -> {
-              for (RemoteServer server : directory.getServers(file)) {
-                Futures.handleOutcome(
-                    server.call(FileMethods.DELETE, request, DELETE_TIMEOUT),
-                    (response, failure) -> {});
-              }
+              directory.getServers(file).forEach(server -> requestDeletion(server, fileId));
+              ShardLayouts.listShards(fileId, file)
+                  .forEach(
+                      shard ->
+                          requestDeletion(
+                              directory.getServer(shard.serverName()), shard.shardId()));
             });
+  }
+
+  private static void requestDeletion(RemoteServer server, long replicaId) {
+    FileRequest request = FileRequest.newBuilder().setFileId(replicaId).build();
+    Futures.handleOutcome(server.call(FileMethods.DELETE, request, DELETE_TIMEOUT), (_, _) -> {});
   }
 
   private CompletableFuture<FileRecord> reloadIfReachable(long fileId) {
@@ -563,7 +609,8 @@ public final class FileServiceClient implements FileService {
 
   /** The check names the servers of other unreadable files, but it needs the metadata to run. */
   private CompletableFuture<byte[]> readFromReplicas(FileRecord file, RangeRequest range) {
-    CompletableFuture<byte[]> content = reader.read(file, range);
+    CompletableFuture<byte[]> content =
+        file.hasShards() ? shardReader.read(file, range) : reader.read(file, range);
     if (!isMetadata) {
       return content;
     }

@@ -91,7 +91,7 @@ final class HedgedReader {
   }
 
   /** Reads of a similar size, and their moving mean latency. */
-  private static final class ReadClass {
+  static final class ReadClass {
     private static final int SMOOTHING_SAMPLE_COUNT = 32;
 
     final RpcMethod<RangeRequest, byte[]> method;

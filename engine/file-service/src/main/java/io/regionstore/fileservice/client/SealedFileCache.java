@@ -14,6 +14,7 @@ import io.regionstore.runtime.StoreException;
 import io.regionstore.runtime.TaskLimiter;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -22,6 +23,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /**
@@ -36,6 +40,7 @@ public final class SealedFileCache {
   private static final int MAX_CONCURRENT_BUCKETS = 64;
 
   private static final int RECORDS_PER_READ = 128;
+  private static final int MAX_RELOADED_RECORD_COUNT = 2048;
   private static final int MAX_INTERNED_LOCATION_COUNT = 10_000;
 
   /** The bound on the records beyond those that are listed, preloaded or retained. */
@@ -117,6 +122,21 @@ public final class SealedFileCache {
             });
   }
 
+  /** Reloads a bounded, random selection of the cached records that match {@code mayBeStale}. */
+  CompletableFuture<Void> reloadFiles(Predicate<FileRecord> mayBeStale, RandomGenerator random) {
+    List<Long> fileIds =
+        sealedFiles.entrySet().stream()
+            .filter(it -> mayBeStale.test(it.getValue()))
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toCollection(ArrayList::new));
+    Collections.shuffle(fileIds, random);
+    return AsyncLoops.forEach(
+        loop,
+        splitIntoReads(fileIds.subList(0, Math.min(fileIds.size(), MAX_RELOADED_RECORD_COUNT))),
+        1,
+        batch -> reloadInto(new HashMap<>(), batch));
+  }
+
   /** Keeps {@code file} if it is sealed. */
   public void putFile(long fileId, FileRecord file) {
     if (file.hasSealedLength()) {
@@ -127,7 +147,7 @@ public final class SealedFileCache {
     }
   }
 
-  void removeFile(long fileId) {
+  public void removeFile(long fileId) {
     sealedFiles.remove(fileId);
   }
 
@@ -163,6 +183,10 @@ public final class SealedFileCache {
     FileRecord.Builder interned = file.toBuilder().clearReplicas();
     for (ReplicaLocation location : file.getReplicasList()) {
       interned.addReplicas(internedLocations.computeIfAbsent(location, _ -> location));
+    }
+    if (file.hasShards()) {
+      interned.setShards(
+          file.getShards().toBuilder().setServerNames(file.getShards().getServerNames().intern()));
     }
     return interned.build();
   }

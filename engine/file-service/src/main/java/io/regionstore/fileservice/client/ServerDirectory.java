@@ -8,6 +8,7 @@ import io.regionstore.fileservice.FileService;
 import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.fileservice.catalog.Catalog;
 import io.regionstore.fileservice.catalog.FileRecords;
+import io.regionstore.fileservice.catalog.ShardLayouts;
 import io.regionstore.fileservice.catalog.Versioned;
 import io.regionstore.fileservice.placement.Copysets;
 import io.regionstore.fileservice.placement.ReplicaPlacement;
@@ -16,6 +17,7 @@ import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.fileservice.wire.NoContent;
 import io.regionstore.fileservice.wire.ServerRecord;
 import io.regionstore.fileservice.wire.ServerStatus;
+import io.regionstore.fileservice.wire.ShardLayout;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.PeriodicTasks;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -126,6 +129,29 @@ public final class ServerDirectory {
       servers.add(getServer(file.getReplicas(index).getServerName()));
     }
     return servers;
+  }
+
+  /** Returns the server of each shard, by index. */
+  public List<RemoteServer> getServers(ShardLayout layout) {
+    return ShardLayouts.getServerNames(layout).stream().map(this::getServer).toList();
+  }
+
+  /**
+   * Returns the failure domain of each server that is neither declared lost nor decommissioning.
+   */
+  public Map<String, String> getMemberDomainsByName() {
+    var domainsByName = new TreeMap<String, String>();
+    for (RemoteServer server : serversByName.values()) {
+      if (!server.isDeclaredLost()
+          && server.getLastStatus().filter(ServerStatus::getIsDecommissioning).isEmpty()) {
+        server.getFailureDomain().ifPresent(domain -> domainsByName.put(server.getName(), domain));
+      }
+    }
+    return domainsByName;
+  }
+
+  public int countMemberDomains() {
+    return Set.copyOf(getMemberDomainsByName().values()).size();
   }
 
   /** Lists the servers, and reads the record of each that is not operational and probes it. */

@@ -6,8 +6,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The name of a replica's disk file: {@code FILEID-INCARNATION-SEQUENCE.replica}, in decimal, with
- * a further {@code .tmp} for a file that a restart discards.
+ * The name of a replica's disk file: {@code FILEID-INCARNATION-SEQUENCE.replica}, in unsigned
+ * decimal, with a further {@code .tmp} for a file that a restart discards.
  *
  * <p>No name is used twice, so a deletion in progress cannot hit a new replica of the same file. If
  * a crash leaves two replicas of one file, the later one counts.
@@ -17,7 +17,7 @@ public record ReplicaName(long fileId, long incarnation, long sequence, boolean 
       Comparator.comparingLong(ReplicaName::incarnation).thenComparingLong(ReplicaName::sequence);
 
   private static final Pattern FORMAT =
-      Pattern.compile("([0-9]{1,19})-([0-9]{1,18})-([0-9]{1,18})\\.replica(\\.tmp)?");
+      Pattern.compile("(1?[0-9]{1,19})-([0-9]{1,18})-([0-9]{1,18})\\.replica(\\.tmp)?");
 
   public static Optional<ReplicaName> parse(String text) {
     Matcher matcher = FORMAT.matcher(text);
@@ -37,7 +37,7 @@ public record ReplicaName(long fileId, long incarnation, long sequence, boolean 
 
   @Override
   public String toString() {
-    return fileId
+    return Long.toUnsignedString(fileId)
         + "-"
         + incarnation
         + "-"

@@ -3,6 +3,7 @@ package io.regionstore.fileservice.placement;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -60,12 +61,36 @@ public final class RebalancePlanner {
                         > (candidates.isCopyset() ? MIN_BALANCING_GAIN : MIN_ENTERING_GAIN))
             // The file waits for its best target, because it would otherwise move twice.
             .filter(move -> canReceive(getUsage(move.targetName()), lengthBytes));
-    best.ifPresent(
-        move -> {
-          getUsage(move.sourceName()).sentBytes += lengthBytes;
-          getUsage(move.targetName()).receivedBytes += lengthBytes;
-        });
+    best.ifPresent(move -> recordMove(move, lengthBytes));
     return best;
+  }
+
+  /** As {@link #planMove}, for the shards of a file. One moves from the fullest of their disks. */
+  public Optional<Move> planShardMove(List<String> serverNames, long shardBytes) {
+    String sourceName =
+        Collections.max(
+            serverNames, Comparator.comparingDouble(name -> getUsage(name).getUtilization(0)));
+    List<String> peerDomains =
+        serverNames.stream()
+            .filter(name -> !name.equals(sourceName))
+            .map(this::getFailureDomain)
+            .toList();
+    Optional<Move> best =
+        usagesByName.values().stream()
+            .filter(
+                usage ->
+                    canReceive(usage, shardBytes)
+                        && !peerDomains.contains(usage.server.failureDomain()))
+            .min(Comparator.comparingDouble(usage -> usage.getUtilization(0)))
+            .map(usage -> new Move(sourceName, usage.server.name()))
+            .filter(move -> computeGain(move, shardBytes) > MIN_BALANCING_GAIN);
+    best.ifPresent(move -> recordMove(move, shardBytes));
+    return best;
+  }
+
+  private void recordMove(Move move, long lengthBytes) {
+    getUsage(move.sourceName()).sentBytes += lengthBytes;
+    getUsage(move.targetName()).receivedBytes += lengthBytes;
   }
 
   private Candidates findCandidates(List<String> serverNames) {

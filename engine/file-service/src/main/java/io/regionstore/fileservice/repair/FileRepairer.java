@@ -2,7 +2,6 @@ package io.regionstore.fileservice.repair;
 
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.FileHealthReport;
-import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.catalog.Catalog;
@@ -14,7 +13,6 @@ import io.regionstore.fileservice.client.ServerDirectory;
 import io.regionstore.fileservice.repair.RepairQueue.Category;
 import io.regionstore.fileservice.repair.RepairQueue.Task;
 import io.regionstore.fileservice.wire.FileRecord;
-import io.regionstore.fileservice.wire.FileRequest;
 import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.EventLoop;
@@ -28,18 +26,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Restores three replicas of every sealed file in distinct failure domains, drains decommissioned
- * servers, and has unlisted replicas removed. It also seals a degraded open file that its writer
- * has not closed in time, so every file that the health report counts is repaired, whether or not
- * its writer exists.
+ * Restores the replicas or shards of every sealed file in distinct failure domains, drains
+ * decommissioned servers, and has unlisted replicas removed. It also seals a degraded open file
+ * that its writer has not closed in time, so every file that the health report counts is repaired,
+ * whether or not its writer exists.
  *
  * <p>Inventories do not wait for repairs. Each replaces the waiting tasks of the {@link
  * RepairQueue}, and one starts early if a server of the last one has failed.
@@ -51,23 +48,25 @@ public final class FileRepairer {
   /** Keeps the share of time spent on inventories constant as the catalog grows. */
   private static final Duration INVENTORY_INTERVAL_PER_FILE = Duration.ofNanos(100_000);
 
-  private static final Duration DELETE_TIMEOUT = Duration.ofSeconds(10);
-
   /** A log leaves a degraded segment within a second, but a compaction finishes its file. */
   private static final Duration DEGRADED_OPEN_FILE_TIMEOUT = Duration.ofSeconds(45);
 
   private final Environment environment;
   private final FileServiceClient client;
-  private final ReferenceSource references;
+  private final ReplicaRemover remover;
   private final Catalog catalog;
   private final ServerDirectory directory;
   private final RepairQueue queue;
   private final Supplier<Duration> repairDelay;
   private final ReplicaMover mover;
+  private final ShardMover shardMover;
+  private final ShardRepairer shardRepairer;
+  private final FileConverter converter;
+  private final DiskForecast forecast = new DiskForecast();
   private final Optional<Rebalancer> rebalancer;
 
-  /** When each open file that the last inventory found degraded was first found so. */
-  private final Map<Long, Long> degradedSinceNanosByFileId = new HashMap<>();
+  private final OverdueTracker<Long> degradedOpenFiles =
+      new OverdueTracker<>(DEGRADED_OPEN_FILE_TIMEOUT);
 
   /** The targets that failed in each file's last attempt. The next attempt draws targets anew. */
   private final Map<Long, Set<RemoteServer>> failedTargetsByFileId = new HashMap<>();
@@ -81,18 +80,21 @@ public final class FileRepairer {
       ProcessContext context, FileServiceClient client, ReferenceSource references) {
     this.environment = context.environment();
     this.client = client;
-    this.references = references;
+    this.remover = new ReplicaRemover(client, references, () -> isClosed);
     this.catalog = client.getCatalog();
     this.directory = client.getDirectory();
     this.queue = new RepairQueue(environment.getEventLoop());
     this.nextInventoryNanos = environment.getEventLoop().getMonotonicNanos();
     this.repairDelay = context.settings().watchValue(FileServiceSettings.REPAIR_DELAY);
     this.mover = new ReplicaMover(context, client);
+    this.shardMover = new ShardMover(context, client, mover);
+    this.shardRepairer = new ShardRepairer(directory, shardMover, repairDelay);
+    this.converter = new FileConverter(context, directory, references, shardMover);
     this.rebalancer =
         context
             .settings()
             .get(FileServiceSettings.REBALANCE_INTERVAL)
-            .map(interval -> new Rebalancer(context, client, mover, queue, interval));
+            .map(interval -> new Rebalancer(context, client, mover, shardMover, queue, interval));
   }
 
   public void start() {
@@ -119,7 +121,11 @@ public final class FileRepairer {
   public CompletableFuture<FileHealthReport> checkHealth() {
     return ReplicaInventory.collect(environment, client)
         .thenCompose(
-            inventory -> Futures.computeInBackground(environment, inventory::createReport));
+            inventory -> {
+              OptionalDouble daysUntilFull = forecast.getDaysUntilFull();
+              return Futures.computeInBackground(
+                  environment, () -> inventory.createReport(daysUntilFull));
+            });
   }
 
   private CompletableFuture<?> refreshTasksIfDue() {
@@ -147,19 +153,27 @@ public final class FileRepairer {
     inventoriedServerNames = inventory.getServerNames();
     queue.setServerCount(inventoriedServerNames.size());
     failedTargetsByFileId.keySet().removeIf(fileId -> !inventory.containsFile(fileId));
-    return Futures.computeInBackground(environment, () -> createReplicaTasks(inventory))
+    long nowNanos = environment.getEventLoop().getMonotonicNanos();
+    forecast.addSample(nowNanos, inventory.getFreeBytesByName());
+    return Futures.computeInBackground(environment, () -> createReplicaTasks(inventory, nowNanos))
+        .thenCombine(
+            converter.createTasks(inventory),
+            (tasks, conversions) -> {
+              tasks.addAll(conversions);
+              return tasks;
+            })
         .thenAcceptBoth(
             Futures.computeInBackground(environment, inventory::findDegradedOpenFileIds),
             (tasks, openFileIds) -> {
-              for (long fileId : selectOverdueFileIds(openFileIds)) {
+              for (long fileId : degradedOpenFiles.selectOverdue(openFileIds, nowNanos)) {
                 tasks.add(new Task(fileId, Category.SEAL, () -> sealFile(fileId)));
               }
-              queue.replaceTasks(tasks);
+              queue.replaceTasks(isClosed ? List.of() : tasks);
             });
   }
 
   /** Returns a mutable list of the copies and removals that {@code inventory} requires. */
-  private List<Task> createReplicaTasks(ReplicaInventory inventory) {
+  private List<Task> createReplicaTasks(ReplicaInventory inventory, long nowNanos) {
     var tasks = new ArrayList<Task>();
     for (ReplicaInventory.DegradedFile degraded : inventory.findFilesToRepair()) {
       Category category =
@@ -171,27 +185,8 @@ public final class FileRepairer {
       long fileId = degraded.fileId();
       tasks.add(new Task(fileId, category, () -> repairFile(inventory, fileId, degraded.file())));
     }
-    for (ReplicaInventory.UnlistedReplica replica : inventory.findSurplusReplicas()) {
-      tasks.add(new Task(replica, Category.REMOVAL, () -> removeUnlistedReplica(replica)));
-    }
-    List<ReplicaInventory.UnlistedReplica> unrecordedReplicas =
-        inventory.findReplicasWithoutRecord();
-    var check = new ReferenceCheck(unrecordedReplicas);
-    for (ReplicaInventory.UnlistedReplica replica : unrecordedReplicas) {
-      tasks.add(new Task(replica, Category.REMOVAL, () -> check.removeIfUnreferenced(replica)));
-    }
+    tasks.addAll(remover.createTasks(inventory, nowNanos));
     return tasks;
-  }
-
-  private List<Long> selectOverdueFileIds(List<Long> degradedFileIds) {
-    long nowNanos = environment.getEventLoop().getMonotonicNanos();
-    degradedSinceNanosByFileId.keySet().retainAll(Set.copyOf(degradedFileIds));
-    return degradedFileIds.stream()
-        .filter(
-            fileId ->
-                nowNanos - degradedSinceNanosByFileId.computeIfAbsent(fileId, _ -> nowNanos)
-                    >= DEGRADED_OPEN_FILE_TIMEOUT.toNanos())
-        .toList();
   }
 
   /** A writer that still exists is fenced: a log then rolls, and a flush or compaction restarts. */
@@ -199,15 +194,20 @@ public final class FileRepairer {
     return isClosed ? Futures.completedVoid() : client.fenceAndSeal(fileId);
   }
 
-  private CompletableFuture<?> removeUnlistedReplica(ReplicaInventory.UnlistedReplica replica) {
-    RemoteServer server = directory.getServer(replica.serverName());
-    FileRequest request = FileRequest.newBuilder().setFileId(replica.fileId()).build();
-    return isClosed || !server.isResponsive()
-        ? Futures.completedVoid()
-        : server.call(FileMethods.DELETE_IF_UNLISTED, request, DELETE_TIMEOUT);
+  private CompletableFuture<Void> repairFile(
+      ReplicaInventory inventory, long fileId, FileRecord inventoriedFile) {
+    if (inventoriedFile.hasShards()) {
+      return shardRepairer.repairFile(
+          fileId, inventoriedFile, inventory.assessShards(fileId, inventoriedFile));
+    }
+    return inventoriedFile.hasPendingShards()
+        ? shardMover
+            .changeFile(fileId, inventoriedFile, ShardMover.Change::unlistPendingTargets)
+            .thenCompose(_ -> repairReplicas(inventory, fileId, inventoriedFile))
+        : repairReplicas(inventory, fileId, inventoriedFile);
   }
 
-  private CompletableFuture<Void> repairFile(
+  private CompletableFuture<Void> repairReplicas(
       ReplicaInventory inventory, long fileId, FileRecord inventoriedFile) {
     if (isClosed || !new Plan(inventory, fileId, inventoriedFile).hasWork()) {
       return Futures.completedVoid();
@@ -216,34 +216,10 @@ public final class FileRepairer {
         .readFile(fileId)
         .thenCompose(
             file ->
-                file.isEmpty()
+                file.isEmpty() || file.get().value().hasShards()
                     ? Futures.completedVoid()
                     : new Plan(inventory, fileId, file.get().value())
                         .execute(file.get().version()));
-  }
-
-  /** An absent record may be a lost one. The removals of one inventory share one query. */
-  private final class ReferenceCheck {
-    private final Set<Long> fileIds;
-    private @Nullable CompletableFuture<Set<Long>> unreferencedFileIds;
-
-    ReferenceCheck(List<ReplicaInventory.UnlistedReplica> replicas) {
-      this.fileIds =
-          replicas.stream()
-              .map(ReplicaInventory.UnlistedReplica::fileId)
-              .collect(Collectors.toSet());
-    }
-
-    CompletableFuture<?> removeIfUnreferenced(ReplicaInventory.UnlistedReplica replica) {
-      if (unreferencedFileIds == null) {
-        unreferencedFileIds = references.selectUnreferenced(fileIds);
-      }
-      return unreferencedFileIds.thenCompose(
-          ids ->
-              ids.contains(replica.fileId())
-                  ? removeUnlistedReplica(replica).thenRun(() -> {})
-                  : Futures.completedVoid());
-    }
   }
 
   /** The replica set that one file should have. */

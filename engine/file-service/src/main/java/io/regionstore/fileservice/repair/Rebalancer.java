@@ -3,9 +3,11 @@ package io.regionstore.fileservice.repair;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.catalog.FileRecords;
+import io.regionstore.fileservice.catalog.ShardLayouts;
 import io.regionstore.fileservice.catalog.Versioned;
 import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.fileservice.client.RemoteServer;
+import io.regionstore.fileservice.erasure.ErasureCode;
 import io.regionstore.fileservice.placement.RebalancePlanner;
 import io.regionstore.fileservice.placement.RebalancePlanner.Move;
 import io.regionstore.fileservice.wire.FileRecord;
@@ -18,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +45,7 @@ final class Rebalancer {
   private final EventLoop loop;
   private final FileServiceClient client;
   private final ReplicaMover mover;
+  private final ShardMover shardMover;
   private final RepairQueue repairQueue;
   private final Duration interval;
   private final Supplier<Long> repairBytesPerSecond;
@@ -57,12 +61,14 @@ final class Rebalancer {
       ProcessContext context,
       FileServiceClient client,
       ReplicaMover mover,
+      ShardMover shardMover,
       RepairQueue repairQueue,
       Duration interval) {
     this.environment = context.environment();
     this.loop = environment.getEventLoop();
     this.client = client;
     this.mover = mover;
+    this.shardMover = shardMover;
     this.repairQueue = repairQueue;
     this.interval = interval;
     this.repairBytesPerSecond = context.settings().watchValue(FileServiceSettings.REPAIR_RATE);
@@ -112,8 +118,7 @@ final class Rebalancer {
       for (long fileId : previousFileIds) {
         FileRecord file = files.get(fileId);
         if (file != null) {
-          planner
-              .planMove(FileRecords.getServerNames(file), file.getSealedLength())
+          planMove(planner, file)
               .ifPresent(
                   move ->
                       moves
@@ -131,6 +136,14 @@ final class Rebalancer {
           moves.size());
     }
     return moves;
+  }
+
+  private static Optional<Move> planMove(RebalancePlanner planner, FileRecord file) {
+    return file.hasShards()
+        ? planner.planShardMove(
+            ShardLayouts.getServerNames(file.getShards()),
+            ErasureCode.fromLayout(file.getShards()).getShardLength(file.getSealedLength()))
+        : planner.planMove(FileRecords.getServerNames(file), file.getSealedLength());
   }
 
   private CompletableFuture<Void> runMoves(Queue<FileMove> moves) {
@@ -160,7 +173,10 @@ final class Rebalancer {
       client.getCache().putFile(fileMove.fileId(), file.value());
       return Futures.completedVoid();
     }
-    List<RemoteServer> sources = client.getDirectory().getServers(file.value());
+    List<RemoteServer> sources =
+        file.value().hasShards()
+            ? client.getDirectory().getServers(file.value().getShards())
+            : client.getDirectory().getServers(file.value());
     RemoteServer receiver = client.getDirectory().getServer(fileMove.move().targetName());
     List<RemoteServer> targets =
         sources.stream()
@@ -173,8 +189,14 @@ final class Rebalancer {
             .map(RemoteServer::getFailureDomain)
             .distinct()
             .count();
-    return domainCount < FileRecords.REPLICA_COUNT
-        ? Futures.completedVoid()
+    if (domainCount < Math.max(FileRecords.REPLICA_COUNT, sources.size())) {
+      return Futures.completedVoid();
+    }
+    return file.value().hasShards()
+        ? shardMover.changeFile(
+            fileMove.fileId(),
+            file.value(),
+            change -> change.moveShards(Map.of(targets.indexOf(receiver), receiver), _ -> true))
         : mover.applyChange(
             new ReplicaMover.Change(fileMove.fileId(), sources, targets), file, _ -> {});
   }

@@ -7,4 +7,9 @@ import java.util.concurrent.CompletableFuture;
 public interface ReferenceSource {
   /** Returns those of {@code fileIds} that nothing references. Fails if that is not certain. */
   CompletableFuture<Set<Long>> selectUnreferenced(Set<Long> fileIds);
+
+  /** Returns whether a master needs the file to become active. Such a file keeps its replicas. */
+  default boolean isMetadataFile(long fileId) {
+    return false;
+  }
 }

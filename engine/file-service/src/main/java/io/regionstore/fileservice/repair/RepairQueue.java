@@ -26,6 +26,9 @@ final class RepairQueue {
 
   private static final int MIN_RUNNING_LIMIT = 8;
 
+  /** Allows one conversion for five servers. */
+  private static final int COPIES_PER_CONVERSION = 5 * COPIES_PER_SERVER;
+
   enum Category {
     /** Copies a file that has one intact replica. */
     SINGLE_COPY,
@@ -34,7 +37,9 @@ final class RepairQueue {
     /** Copies or moves a file that has several intact replicas. */
     REDUNDANT_COPY,
     SEAL,
-    REMOVAL
+    REMOVAL,
+    /** Replaces the replicas of a file with shards. None starts while a file is being copied. */
+    CONVERSION
   }
 
   /** Tasks with equal {@code key}s never run concurrently. */
@@ -99,6 +104,11 @@ final class RepairQueue {
   }
 
   private boolean canStartTask(Category category) {
+    if (category == Category.CONVERSION) {
+      return !isCopying()
+          && Collections.frequency(runningCategoriesByKey.values(), category)
+              < Math.ceilDiv(copyLimit, COPIES_PER_CONVERSION);
+    }
     if (category == Category.REDUNDANT_COPY
         && runningCategoriesByKey.containsValue(Category.SINGLE_COPY)) {
       return false;

@@ -3,9 +3,11 @@ package io.regionstore.fileservice.repair;
 import io.regionstore.fileservice.FileHealthReport;
 import io.regionstore.fileservice.FileHealthReport.UnavailableFile;
 import io.regionstore.fileservice.catalog.FileRecords;
+import io.regionstore.fileservice.catalog.ShardLayouts;
 import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.fileservice.client.RemoteServer;
 import io.regionstore.fileservice.client.SealedFileCache;
+import io.regionstore.fileservice.erasure.ShardIds;
 import io.regionstore.fileservice.placement.RebalancePlanner;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.fileservice.wire.ReplicaLocation;
@@ -15,6 +17,7 @@ import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,10 +25,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -41,10 +46,13 @@ final class ReplicaInventory {
   private static final int MAX_CONCURRENT_CALLS = 32;
   private static final int MAX_SAMPLE_COUNT = 10;
 
-  /** A replica that the catalog does not list. */
-  record UnlistedReplica(String serverName, long fileId) {}
+  /** A replica or a shard that the catalog does not list. */
+  record UnlistedReplica(String serverName, long replicaId) {}
 
-  /** A sealed file that needs repair, and has {@code copyCount} intact replicas. */
+  /**
+   * A sealed file that needs repair, and has {@code copyCount} intact replicas or their equivalent
+   * in shards.
+   */
   record DegradedFile(long fileId, FileRecord file, int copyCount) {}
 
   private final Map<Long, FileRecord> files;
@@ -125,14 +133,26 @@ final class ReplicaInventory {
     if (!listed.hasSealedLength()) {
       newFileIds.add(fileId);
     } else if (reloaded != null
-        && findHolders(fileId, reloaded).isEmpty()
-        && !reloaded.getReplicasList().containsAll(listed.getReplicasList())) {
+        && countCopies(fileId, reloaded) == 0
+        && hasMoved(listed, reloaded)) {
       movedFileIds.add(fileId);
     } else if (reloaded != null
         && isUnderReplicated(fileId, reloaded)
         && !isUnderReplicated(fileId, listed)) {
       newFileIds.add(fileId);
     }
+  }
+
+  private static boolean hasMoved(FileRecord listed, FileRecord reloaded) {
+    return !reloaded.getShards().equals(listed.getShards())
+        || (!listed.hasShards()
+            && !reloaded.getReplicasList().containsAll(listed.getReplicasList()));
+  }
+
+  Map<String, Long> getFreeBytesByName() {
+    return inventories.values().stream()
+        .map(ServerInventory::getStatus)
+        .collect(Collectors.toMap(ServerStatus::getServerName, ServerStatus::getFreeBytes));
   }
 
   /** Returns the names of the servers whose inventories were read. */
@@ -148,7 +168,7 @@ final class ReplicaInventory {
     return files.size();
   }
 
-  FileHealthReport createReport() {
+  FileHealthReport createReport(OptionalDouble daysUntilFull) {
     int underReplicatedCount = 0;
     var samples = new ArrayList<String>();
     var unavailableFiles = new ArrayList<UnavailableFile>();
@@ -159,20 +179,38 @@ final class ReplicaInventory {
         if (++underReplicatedCount <= MAX_SAMPLE_COUNT) {
           samples.add(describeFile(fileId, file));
         }
-        if (file.getSealedLength() > 0 && findHolders(fileId, file).isEmpty()) {
-          unavailableFiles.add(new UnavailableFile(fileId, listNeededServerNames(file)));
+        if (file.getSealedLength() > 0 && countCopies(fileId, file) == 0) {
+          unavailableFiles.add(new UnavailableFile(fileId, listNeededServerNames(fileId, file)));
         }
       }
     }
-    return new FileHealthReport(files.size(), underReplicatedCount, samples, unavailableFiles);
+    return new FileHealthReport(
+        files.size(), underReplicatedCount, samples, unavailableFiles, measureUsage(daysUntilFull));
+  }
+
+  private FileHealthReport.Usage measureUsage(OptionalDouble daysUntilFull) {
+    return new FileHealthReport.Usage(
+        (int) files.values().stream().filter(FileRecord::hasShards).count(),
+        files.entrySet().stream().mapToLong(it -> getLength(it.getKey(), it.getValue())).sum(),
+        inventories.values().stream().mapToLong(ServerInventory::sumDiskBytes).sum(),
+        daysUntilFull);
+  }
+
+  private long getLength(long fileId, FileRecord file) {
+    return file.hasSealedLength()
+        ? file.getSealedLength()
+        : findInventories(file).mapToLong(it -> it.getIntactLength(fileId)).reduce(0, Math::max);
   }
 
   /**
    * Returns the listed servers whose inventories were not read, since the others have no intact
    * replica. If there is none, only an earlier disk of a listed server can have one.
    */
-  private List<String> listNeededServerNames(FileRecord file) {
-    List<String> listedNames = FileRecords.getServerNames(file);
+  private List<String> listNeededServerNames(long fileId, FileRecord file) {
+    List<String> listedNames =
+        file.hasShards()
+            ? assessShards(fileId, file).listServersWithoutIntactShard()
+            : FileRecords.getServerNames(file);
     List<String> absentNames =
         listedNames.stream().filter(name -> !inventories.containsKey(name)).toList();
     return absentNames.isEmpty() ? listedNames : absentNames;
@@ -196,7 +234,7 @@ final class ReplicaInventory {
         .map(
             it ->
                 new DegradedFile(
-                    it.getKey(), it.getValue(), findHolders(it.getKey(), it.getValue()).size()))
+                    it.getKey(), it.getValue(), countCopies(it.getKey(), it.getValue())))
         .sorted(Comparator.comparingInt(DegradedFile::copyCount))
         .toList();
   }
@@ -209,6 +247,17 @@ final class ReplicaInventory {
         .filter(entry -> !isNewerThanInventories(entry.getKey()))
         .filter(entry -> !needsRepair(entry.getKey(), entry.getValue()))
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  /** Returns the healthy files that match {@code isDue}, and whose shard ids no other file has. */
+  Stream<Map.Entry<Long, FileRecord>> streamConvertibleFiles(Predicate<FileRecord> isDue) {
+    return files.entrySet().stream()
+        .filter(it -> isDue.test(it.getValue()) && !isNewerThanInventories(it.getKey()))
+        .filter(it -> !needsRepair(it.getKey(), it.getValue()))
+        .filter(
+            it ->
+                ShardIds.listAliasIds(it.getKey()).stream().filter(files::containsKey).count()
+                    == 1);
   }
 
   /** Returns the servers that keep replicas, in name order. */
@@ -225,19 +274,44 @@ final class ReplicaInventory {
         .toList();
   }
 
-  /** Returns the unlisted replicas of sealed files that have two intact, listed replicas. */
+  /** Returns the unlisted replicas and shards of sealed files that are safe without them. */
   List<UnlistedReplica> findSurplusReplicas() {
     return suspectReplicas.stream()
-        .filter(it -> !isListed(it.fileId(), it.serverName()) && hasRedundantCopies(it.fileId()))
+        .filter(it -> !findOwnerIds(it).isEmpty())
+        .filter(
+            it ->
+                findOwnerIds(it).stream()
+                    .allMatch(id -> !isListed(id, it) && hasRedundantCopies(id)))
         .toList();
   }
 
   List<UnlistedReplica> findReplicasWithoutRecord() {
-    return suspectReplicas.stream().filter(it -> !files.containsKey(it.fileId())).toList();
+    return suspectReplicas.stream().filter(it -> findOwnerIds(it).isEmpty()).toList();
+  }
+
+  boolean isErasureCoded(long fileId) {
+    return files.getOrDefault(fileId, FileRecord.getDefaultInstance()).hasShards();
+  }
+
+  private List<Long> findOwnerIds(UnlistedReplica replica) {
+    return ShardIds.listOwnerIds(replica.replicaId()).stream().filter(files::containsKey).toList();
+  }
+
+  ShardHealth assessShards(long fileId, FileRecord file) {
+    return ShardHealth.assessFile(fileId, file, inventories);
+  }
+
+  private int countCopies(long fileId, FileRecord file) {
+    return file.hasShards()
+        ? assessShards(fileId, file).countEquivalentCopies()
+        : findHolders(fileId, file).size();
   }
 
   private boolean hasRedundantCopies(long fileId) {
     FileRecord file = files.get(fileId);
+    if (file != null && file.hasShards()) {
+      return assessShards(fileId, file).areAllIntact();
+    }
     return file != null
         && file.hasSealedLength()
         && findHolders(fileId, file).size() >= FileRecords.WRITE_QUORUM;
@@ -257,12 +331,17 @@ final class ReplicaInventory {
         || FileRecords.getServerNames(file).stream().anyMatch(failedDiskServerNames::contains);
   }
 
-  private boolean isListed(long fileId, String serverName) {
+  private boolean isListed(long fileId, UnlistedReplica replica) {
     FileRecord file = files.get(fileId);
-    return file != null && FileRecords.getServerNames(file).contains(serverName);
+    return file != null
+        && ShardLayouts.isListed(fileId, file, replica.replicaId(), replica.serverName());
   }
 
   private String describeFile(long fileId, FileRecord file) {
+    if (file.hasShards()) {
+      return "fileId=%d, an erasure-coded store file, is under-replicated: %s"
+          .formatted(fileId, assessShards(fileId, file).describeDefects());
+    }
     return "fileId=%d, %s %s of creatorId=%d, is under-replicated: %s"
         .formatted(
             fileId,
@@ -306,6 +385,7 @@ final class ReplicaInventory {
   private boolean needsRepair(long fileId, FileRecord file) {
     return isUnderReplicated(fileId, file)
         || file.getReplicasCount() > FileRecords.REPLICA_COUNT
+        || ShardLayouts.hasPendingTargets(file)
         || hasStaleLocation(fileId, file);
   }
 
@@ -328,6 +408,9 @@ final class ReplicaInventory {
     if (isNewerThanInventories(fileId)) {
       return false;
     }
+    if (file.hasShards()) {
+      return !assessShards(fileId, file).isHealthy();
+    }
     if (file.getSealedLength() == 0) {
       // An idle log keeps empty segments. They have nothing to lose, but must leave the server too.
       return isMisplaced(file);
@@ -340,7 +423,7 @@ final class ReplicaInventory {
         < FileRecords.REPLICA_COUNT;
   }
 
-  private static boolean keepsReplicas(ServerStatus server) {
+  static boolean keepsReplicas(ServerStatus server) {
     return !server.getIsDecommissioning() && !server.getHasInvalidCertificate();
   }
 
@@ -369,30 +452,55 @@ final class ReplicaInventory {
 
   /** Finds the suspects, and returns those whose cached record the inventories do not confirm. */
   private Set<Long> compareAllFiles() {
-    inventories.forEach(
-        (serverName, inventory) ->
-            inventory
-                .streamFileIds()
-                .filter(fileId -> !isListed(fileId, serverName))
-                .forEach(fileId -> suspectReplicas.add(new UnlistedReplica(serverName, fileId))));
+    var listedIndexesByName = new HashMap<String, BitSet>();
     // In id order, the searches of the inventories hit the processor's cache.
     files.entrySet().stream()
         .sorted(Map.Entry.comparingByKey())
-        .filter(
-            it -> it.getValue().getSealedLength() == 0 || needsRepair(it.getKey(), it.getValue()))
-        .forEach(it -> suspectFileIds.add(it.getKey()));
+        .forEach(
+            entry -> {
+              long fileId = entry.getKey();
+              FileRecord file = entry.getValue();
+              file.getReplicasList()
+                  .forEach(it -> markListed(listedIndexesByName, it.getServerName(), fileId));
+              ShardLayouts.listShards(fileId, file)
+                  .forEach(it -> markListed(listedIndexesByName, it.serverName(), it.shardId()));
+              if (file.getSealedLength() == 0 || needsRepair(fileId, file)) {
+                suspectFileIds.add(fileId);
+              }
+            });
+    inventories.forEach(
+        (name, inventory) ->
+            inventory
+                .streamIdsExcept(listedIndexesByName.getOrDefault(name, new BitSet()))
+                .forEach(id -> suspectReplicas.add(new UnlistedReplica(name, id))));
     var unconfirmedIds = new TreeSet<Long>();
-    suspectReplicas.forEach(replica -> unconfirmedIds.add(replica.fileId()));
+    suspectReplicas.forEach(replica -> unconfirmedIds.addAll(findOwnerIds(replica)));
     for (Map.Entry<Long, FileRecord> entry : listSuspectFiles()) {
       FileRecord file = entry.getValue();
-      if (file.hasSealedLength()
-          && findHolders(entry.getKey(), file).size()
-              < Math.max(1, findInventories(file).count())) {
+      if (file.hasSealedLength() && isContradicted(entry.getKey(), file)) {
         unconfirmedIds.add(entry.getKey());
       }
     }
     suspectFileIds.addAll(unconfirmedIds);
     return unconfirmedIds;
+  }
+
+  private void markListed(
+      Map<String, BitSet> listedIndexesByName, String serverName, long replicaId) {
+    ServerInventory inventory = inventories.get(serverName);
+    int index = inventory == null ? -1 : inventory.findIndex(replicaId);
+    if (index >= 0) {
+      listedIndexesByName.computeIfAbsent(serverName, _ -> new BitSet()).set(index);
+    }
+  }
+
+  private boolean isContradicted(long fileId, FileRecord file) {
+    if (!file.hasShards()) {
+      return findHolders(fileId, file).size() < Math.max(1, findInventories(file).count());
+    }
+    ShardHealth health = assessShards(fileId, file);
+    return health.countEquivalentCopies() == 0
+        || health.listServersWithoutIntactShard().stream().anyMatch(inventories::containsKey);
   }
 
   private List<Map.Entry<Long, FileRecord>> listSuspectFiles() {

@@ -89,8 +89,7 @@ final class ReplicaMover {
   }
 
   /** Fails {@code copy} once {@code target} has failed, because its timeout can be minutes long. */
-  private <T> CompletableFuture<T> abortOnServerFailure(
-      RemoteServer target, CompletableFuture<T> copy) {
+  <T> CompletableFuture<T> abortOnServerFailure(RemoteServer target, CompletableFuture<T> copy) {
     PeriodicTasks.repeatAtInterval(
         loop,
         TARGET_POLL_INTERVAL,

@@ -2,122 +2,128 @@ package io.regionstore.fileservice.repair;
 
 import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.client.RemoteServer;
+import io.regionstore.fileservice.disk.Page;
 import io.regionstore.fileservice.wire.InventoryRequest;
+import io.regionstore.fileservice.wire.InventoryResponse;
 import io.regionstore.fileservice.wire.ReplicaSummary;
 import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.runtime.AsyncLoops;
 import io.regionstore.runtime.EventLoop;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** One responsive server's replicas, in 16 bytes each. Immutable. */
+/** One responsive server's replicas and shards, in 16 bytes each. Immutable. */
 final class ServerInventory {
   private static final long DAMAGED_LENGTH = -1;
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
-  /** The replicas of one response, in id order. It is not empty. */
-  private static final class Batch {
-    private final long[] fileIds;
-    private final long[] intactLengths;
+  /** The responses so far. */
+  private static final class Listing {
+    final LongStream.Builder sortKeys = LongStream.builder();
+    final LongStream.Builder intactLengths = LongStream.builder();
+    long lastReplicaId;
+    boolean isComplete;
 
-    Batch(List<ReplicaSummary> replicas) {
-      fileIds = replicas.stream().mapToLong(ReplicaSummary::getFileId).toArray();
-      intactLengths =
-          replicas.stream()
-              .mapToLong(it -> it.getIsDamaged() ? DAMAGED_LENGTH : it.getLength())
-              .toArray();
-    }
-
-    long getLastFileId() {
-      return fileIds[fileIds.length - 1];
+    void addResponse(InventoryResponse response) {
+      isComplete = response.getReplicasCount() == 0;
+      for (ReplicaSummary replica : response.getReplicasList()) {
+        lastReplicaId = replica.getFileId();
+        sortKeys.add(flipSignBit(lastReplicaId));
+        intactLengths.add(replica.getIsDamaged() ? DAMAGED_LENGTH : replica.getLength());
+      }
     }
   }
 
   private final ServerStatus status;
-  private final List<Batch> batches;
-  private final long[] lastFileIds;
 
-  private ServerInventory(ServerStatus status, List<Batch> batches) {
+  /** The ids with their sign bits flipped, which turns the server's unsigned order into signed. */
+  private final long[] sortKeys;
+
+  private final long[] intactLengths;
+
+  private ServerInventory(ServerStatus status, Listing listing) {
     this.status = status;
-    this.batches = batches;
-    this.lastFileIds = batches.stream().mapToLong(Batch::getLastFileId).toArray();
+    this.sortKeys = listing.sortKeys.build().toArray();
+    this.intactLengths = listing.intactLengths.build().toArray();
   }
 
   /** Returns the inventory of {@code server}, or nothing if a call fails. */
   static CompletableFuture<Optional<ServerInventory>> fetchFrom(
       EventLoop loop, RemoteServer server) {
-    var batches = new ArrayList<Batch>();
-    var lastBatch = new CompletableFuture<Void>();
+    var listing = new Listing();
     return server
         .probeStatus()
         .thenCompose(
             _ ->
                 AsyncLoops.repeatWhile(
                     loop,
-                    () -> server.isResponsive() && !lastBatch.isDone(),
-                    () -> fetchBatch(server, batches, lastBatch)))
+                    () -> server.isResponsive() && !listing.isComplete,
+                    () -> fetchBatch(server, listing)))
         .handle(
             (_, _) ->
                 server
                     .getStatus()
-                    .filter(_ -> lastBatch.isDone())
-                    .map(status -> new ServerInventory(status, batches)));
+                    .filter(_ -> listing.isComplete)
+                    .map(status -> new ServerInventory(status, listing)));
   }
 
-  private static CompletableFuture<Void> fetchBatch(
-      RemoteServer server, List<Batch> batches, CompletableFuture<Void> lastBatch) {
-    long afterFileId = batches.isEmpty() ? 0 : batches.getLast().getLastFileId();
-    InventoryRequest request = InventoryRequest.newBuilder().setAfterFileId(afterFileId).build();
+  private static CompletableFuture<Void> fetchBatch(RemoteServer server, Listing listing) {
+    InventoryRequest request =
+        InventoryRequest.newBuilder().setAfterFileId(listing.lastReplicaId).build();
     return server
         .call(FileMethods.LIST_REPLICAS, request, CALL_TIMEOUT)
-        .thenAccept(
-            response -> {
-              if (response.getReplicasCount() == 0) {
-                lastBatch.complete(null);
-              } else {
-                batches.add(new Batch(response.getReplicasList()));
-              }
-            });
+        .thenAccept(listing::addResponse);
+  }
+
+  private static long flipSignBit(long value) {
+    return value ^ Long.MIN_VALUE;
   }
 
   ServerStatus getStatus() {
     return status;
   }
 
-  /** Returns whether the server has {@code length} bytes of a file, with no known damage. */
-  boolean hasIntactReplica(long fileId, long length) {
-    return getIntactLength(fileId) >= length;
+  /** Returns whether the server has {@code length} bytes of a replica, with no known damage. */
+  boolean hasIntactReplica(long replicaId, long length) {
+    return getIntactLength(replicaId) >= length;
   }
 
-  /** Returns whether the server has a damaged replica of a file, or one that is not empty. */
-  boolean hasReplicaBytes(long fileId) {
-    return getIntactLength(fileId) != 0;
+  /** Returns whether the server has a damaged replica, or one that is not empty. */
+  boolean hasReplicaBytes(long replicaId) {
+    return getIntactLength(replicaId) != 0;
   }
 
-  /** Returns 0 for an absent replica, and {@link #DAMAGED_LENGTH} for a damaged one. */
-  private long getIntactLength(long fileId) {
-    int position = Arrays.binarySearch(lastFileIds, fileId);
-    int batchIndex = position < 0 ? -position - 1 : position;
-    int index =
-        batchIndex == batches.size()
-            ? -1
-            : Arrays.binarySearch(batches.get(batchIndex).fileIds, fileId);
-    return index < 0 ? 0 : batches.get(batchIndex).intactLengths[index];
+  /** Returns 0 for an absent replica, and a negative value for a damaged one. */
+  long getIntactLength(long replicaId) {
+    int index = findIndex(replicaId);
+    return index < 0 ? 0 : intactLengths[index];
   }
 
-  LongStream streamFileIds() {
-    return batches.stream().flatMapToLong(batch -> Arrays.stream(batch.fileIds));
+  /** Returns a negative value for an absent replica. */
+  int findIndex(long replicaId) {
+    return Arrays.binarySearch(sortKeys, flipSignBit(replicaId));
+  }
+
+  LongStream streamIdsExcept(BitSet excludedIndexes) {
+    return IntStream.range(0, sortKeys.length)
+        .filter(index -> !excludedIndexes.get(index))
+        .mapToLong(index -> flipSignBit(sortKeys[index]));
   }
 
   long sumIntactBytes() {
-    return batches.stream()
-        .flatMapToLong(batch -> Arrays.stream(batch.intactLengths))
+    return Arrays.stream(intactLengths).filter(length -> length > 0).sum();
+  }
+
+  /** Returns the size of the intact replicas' pages, including each one's summary page. */
+  long sumDiskBytes() {
+    return Arrays.stream(intactLengths)
         .filter(length -> length > 0)
+        .map(length -> (Math.ceilDiv(length, Page.MAX_PAYLOAD_BYTES) + 1) * Page.BYTES)
         .sum();
   }
 }

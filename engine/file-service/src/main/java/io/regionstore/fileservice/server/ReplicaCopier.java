@@ -5,10 +5,13 @@ import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.RangeRequest;
 import io.regionstore.fileservice.catalog.Catalog;
-import io.regionstore.fileservice.catalog.FileRecords;
+import io.regionstore.fileservice.catalog.ShardLayouts;
 import io.regionstore.fileservice.disk.DiskScheduler.Priority;
 import io.regionstore.fileservice.disk.Extent;
 import io.regionstore.fileservice.disk.SpaceClass;
+import io.regionstore.fileservice.erasure.ShardIds;
+import io.regionstore.fileservice.wire.BuildRequest;
+import io.regionstore.fileservice.wire.BuildResponse;
 import io.regionstore.fileservice.wire.CopyRequest;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.rpc.Address;
@@ -22,9 +25,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Completes this server's replicas from other servers, and removes those that the catalog does not
@@ -46,7 +51,7 @@ final class ReplicaCopier {
   private final LongSupplier sendBytesPerSecond;
   private final Throttle receiveThrottle;
   private final Throttle sendThrottle;
-  private final Map<Long, CompletableFuture<Void>> lastTasksByFileId = new HashMap<>();
+  private final Map<Long, CompletableFuture<?>> lastTasksByFileId = new HashMap<>();
 
   ReplicaCopier(ProcessContext context, Catalog catalog, ReplicaStore store) {
     this.context = context;
@@ -73,29 +78,48 @@ final class ReplicaCopier {
     return runExclusively(request.getFileId(), new Transfer(request)::run);
   }
 
-  /** Deletes the replica if its file is deleted, or is sealed and does not list this server. */
-  CompletableFuture<Void> deleteIfUnlisted(long fileId, Runnable deletion) {
+  /** Completes once this server has synced and verified what {@code request} names. */
+  CompletableFuture<BuildResponse> buildShard(BuildRequest request) {
+    var build =
+        new ShardBuild(context.environment(), store, receiveThrottle, this::readThrottled, request);
+    return runExclusively(build.getReplicaId(), build::run);
+  }
+
+  /** Deletes a replica or shard if its file is deleted, or is sealed and does not list it here. */
+  CompletableFuture<Void> deleteIfUnlisted(long replicaId, Runnable deletion) {
+    List<Long> ownerIds = ShardIds.listOwnerIds(replicaId);
     return runExclusively(
-        fileId,
+        replicaId,
         () ->
             catalog
-                .readFile(fileId)
+                .readFiles(ownerIds)
                 .thenAcceptBoth(
                     catalog.getHalts().checkNotHalted(),
-                    (file, _) -> {
-                      if (file.isEmpty() || isUnlisted(file.get().value())) {
+                    (files, _) -> {
+                      if (IntStream.range(0, files.size())
+                          .allMatch(
+                              index ->
+                                  isUnlisted(replicaId, ownerIds.get(index), files.get(index)))) {
                         deletion.run();
                       }
                     }));
   }
 
-  private boolean isUnlisted(FileRecord file) {
-    return file.hasSealedLength() && !FileRecords.getServerNames(file).contains(context.name());
+  private boolean isUnlisted(long replicaId, long fileId, Optional<FileRecord> file) {
+    return file.isEmpty()
+        || (file.get().hasSealedLength()
+            && !ShardLayouts.isListed(fileId, file.get(), replicaId, context.name()));
   }
 
-  private CompletableFuture<Void> runExclusively(
-      long fileId, Supplier<CompletableFuture<Void>> task) {
-    CompletableFuture<Void> result =
+  private CompletableFuture<byte[]> readThrottled(Address source, RangeRequest range) {
+    long maxQueuedBytes = (long) FileMethods.MAX_CONCURRENT_COPIES * FileMethods.CHUNK_BYTES;
+    Duration timeout = READ_TIMEOUT.plusSeconds(maxQueuedBytes / sendBytesPerSecond.getAsLong());
+    return context.transport().call(source, FileMethods.READ_FOR_REPAIR, range, timeout);
+  }
+
+  private <T> CompletableFuture<T> runExclusively(
+      long fileId, Supplier<CompletableFuture<T>> task) {
+    CompletableFuture<T> result =
         lastTasksByFileId
             .getOrDefault(fileId, Futures.completedVoid())
             .handle((_, failure) -> task)
@@ -163,9 +187,7 @@ final class ReplicaCopier {
       if (request.getIsRecovery()) {
         return context.transport().call(source, FileMethods.READ_BULK, range, READ_TIMEOUT);
       }
-      long maxQueuedBytes = (long) FileMethods.MAX_CONCURRENT_COPIES * FileMethods.CHUNK_BYTES;
-      Duration timeout = READ_TIMEOUT.plusSeconds(maxQueuedBytes / sendBytesPerSecond.getAsLong());
-      return context.transport().call(source, FileMethods.READ_FOR_REPAIR, range, timeout);
+      return readThrottled(source, range);
     }
 
     /** Reads from the source that responded last, and then from each of the others. */

@@ -16,6 +16,8 @@ import io.regionstore.fileservice.disk.DiskScheduler.Priority;
 import io.regionstore.fileservice.disk.Extent;
 import io.regionstore.fileservice.disk.Page;
 import io.regionstore.fileservice.disk.SpaceClass;
+import io.regionstore.fileservice.wire.BuildRequest;
+import io.regionstore.fileservice.wire.BuildResponse;
 import io.regionstore.fileservice.wire.CatalogVersionRequest;
 import io.regionstore.fileservice.wire.CopyRequest;
 import io.regionstore.fileservice.wire.CreateRequest;
@@ -103,6 +105,7 @@ final class ReplicaService {
     serve(FileMethods.READ_FOR_REPLAY, request -> read(Priority.REPLAY_READ, request));
     serve(FileMethods.READ_FOR_REPAIR, copier::readForRepair);
     serveCommand(FileMethods.COPY, this::copyReplica);
+    serve(FileMethods.BUILD, this::buildShard);
     serveCommand(FileMethods.STORE_CATALOG_VERSION, this::storeCatalogVersion);
     serveCommand(
         FileMethods.DELETE,
@@ -203,6 +206,11 @@ final class ReplicaService {
   private CompletableFuture<Void> storeCatalogVersion(CatalogVersionRequest request) {
     checkDisk();
     return registration.storeCatalogVersion(request.getCatalogVersion());
+  }
+
+  private CompletableFuture<BuildResponse> buildShard(BuildRequest request) {
+    checkDisk();
+    return copier.buildShard(request);
   }
 
   private CompletableFuture<Void> copyReplica(CopyRequest request) {

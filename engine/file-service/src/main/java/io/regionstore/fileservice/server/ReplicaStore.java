@@ -36,7 +36,7 @@ final class ReplicaStore {
   private final DiskSpace space;
   private final Journal journal;
   private final long incarnation;
-  private final NavigableMap<Long, Replica> replicas = new TreeMap<>();
+  private final NavigableMap<Long, Replica> replicas = new TreeMap<>(Long::compareUnsigned);
   private final RecycledFiles recycledFiles;
   private long nextSequence;
 
@@ -91,7 +91,7 @@ final class ReplicaStore {
     return replica;
   }
 
-  /** Returns at most {@code maxCount} replicas with ids above {@code fileId}, in id order. */
+  /** Returns at most {@code maxCount} replicas with ids above {@code fileId}, in unsigned order. */
   List<Replica> listReplicasAfter(long fileId, int maxCount) {
     // A stream of a tailMap view would first count all of the view's entries.
     return Stream.iterate(

@@ -144,7 +144,7 @@ final class Scrubber {
             extent -> {
               long costBytes = extent.length() + MIN_READ_COST_BYTES;
               totalBytes += costBytes;
-              if (replica.getFileId() > position.lastFileId()) {
+              if (Long.compareUnsigned(replica.getFileId(), position.lastFileId()) > 0) {
                 remainingBytes += costBytes;
               }
             });

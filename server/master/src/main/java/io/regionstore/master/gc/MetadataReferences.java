@@ -97,6 +97,11 @@ public final class MetadataReferences implements ReferenceSource {
             absentIds -> checkNoneIsReferenced("fileId", absentIds, ReferenceCounts::getFileIds));
   }
 
+  @Override
+  public boolean isMetadataFile(long fileId) {
+    return stores.getLast().getState().getReferenceCounts().isFileReferenced(fileId);
+  }
+
   boolean isLogReferenced(long logId) {
     return isReferenced(logId, ReferenceCounts::getLogIds);
   }

@@ -245,6 +245,9 @@ public final class ConsistencyChecker {
         .setSplitsInTransition(inventory.splits().size())
         .setUnderReplicatedFiles(inventory.health().underReplicatedFileCount())
         .setGarbageFiles(countGarbage())
+        .setErasureCodedFiles(inventory.health().usage().erasureCodedFileCount())
+        .setLogicalBytes(inventory.health().usage().logicalBytes())
+        .setDiskBytes(inventory.health().usage().diskBytes())
         .addAllPendingFiles(inventory.health().underReplicatedSamples())
         .addAllPendingFiles(
             states.stream()

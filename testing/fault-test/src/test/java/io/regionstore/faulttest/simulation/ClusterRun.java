@@ -11,6 +11,7 @@ import io.regionstore.faulttest.history.History;
 import io.regionstore.faulttest.history.HistoryChecker;
 import io.regionstore.faulttest.history.Verdict;
 import io.regionstore.faulttest.history.Workload;
+import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.region.core.RegionSettings;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Failpoint;
@@ -32,6 +33,7 @@ import java.util.regex.Pattern;
 /** One seeded run: a cluster under load, a scenario's faults, and then every check. */
 final class ClusterRun {
   private static final int CLIENT_COUNT = 3;
+  private static final int ERASURE_CODING_SERVER_COUNT = 10;
   private static final int MAX_SHARD_COUNT = 3;
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final Duration CLOCK_CORRECTION_TIME = Duration.ofSeconds(7);
@@ -68,7 +70,10 @@ final class ClusterRun {
     var settings = new HashMap<>(fixedSettings);
     int shardCount = new SplittableRandom(~simulation.getSeed()).nextInt(1, MAX_SHARD_COUNT + 1);
     settings.putIfAbsent(RegionSettings.SHARD_COUNT.key(), Integer.toString(shardCount));
-    this.cluster = new SimulatedCluster(simulation, settings);
+    this.cluster =
+        settings.containsKey(FileServiceSettings.ERASURE_CODING_AGE.key())
+            ? new SimulatedCluster(simulation, settings, ERASURE_CODING_SERVER_COUNT)
+            : new SimulatedCluster(simulation, settings);
     this.history = new History(simulation::getNowNanos);
     this.workload = new Workload(WORKLOAD_OPTIONS, history);
     SimulatedProcess adminProcess = startClientProcess("admin");

@@ -127,6 +127,17 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void keepsInvariantsWithErasureCoding() {
+    Map<String, String> settings =
+        Map.of(
+            "file-service.erasure-coding-age", "0s", "file-service.erasure-coding-min-size", "1B");
+    SeedRunner.runCases(
+        List.of(
+            new Case("erasure coding", settings, Scenarios::runRandomFaultsFromFirstConversion)),
+        getRunShare(1));
+  }
+
+  @Test
   void keepsInvariantsWhenReplaysSpill() {
     Map<String, String> settings =
         Map.of("region.memtable-memory", "48KiB", "region.flush-size", "1MiB");

@@ -3,6 +3,7 @@ package io.regionstore.faulttest.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.faulttest.simulation.Node.Role;
+import io.regionstore.fileservice.FileMethods;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.RpcMethod;
@@ -102,6 +103,16 @@ public final class Scenarios {
           });
     }
     simulation.runFor(RANDOM_FAULT_TIME);
+  }
+
+  void runRandomFaultsFromFirstConversion() {
+    NetworkRule builds =
+        simulation
+            .getNetwork()
+            .delayMessages(NetworkRule.matchRequests(FileMethods.BUILD), Duration.ZERO)
+            .limitTo(1);
+    simulation.runUntil(() -> builds.getMatchCount() > 0, Duration.ofMinutes(1));
+    runRandomFaults();
   }
 
   void runRandomFaultsWithWrongClocks() {

@@ -1,0 +1,153 @@
+package io.regionstore.fileservice.repair;
+
+import io.regionstore.fileservice.FileService.FileKind;
+import io.regionstore.fileservice.catalog.FileRecords;
+import io.regionstore.fileservice.catalog.ShardLayouts;
+import io.regionstore.fileservice.client.RemoteServer;
+import io.regionstore.fileservice.client.ServerDirectory;
+import io.regionstore.fileservice.erasure.ErasureCode;
+import io.regionstore.fileservice.wire.FileRecord;
+import io.regionstore.fileservice.wire.ServerStatus;
+import io.regionstore.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Chooses servers for the shards that are lost, damaged or misplaced. A file returns to replicas if
+ * the operator has left the cluster with fewer failure domains than the file has shards.
+ */
+final class ShardRepairer {
+  private final ServerDirectory directory;
+  private final ShardMover mover;
+  private final Supplier<Duration> repairDelay;
+
+  ShardRepairer(ServerDirectory directory, ShardMover mover, Supplier<Duration> repairDelay) {
+    this.directory = directory;
+    this.mover = mover;
+    this.repairDelay = repairDelay;
+  }
+
+  CompletableFuture<Void> repairFile(long fileId, FileRecord file, ShardHealth health) {
+    // The second plan sees the builds that other files have started during the read of the record.
+    return planRepair(file, health).isEmpty()
+        ? Futures.completedVoid()
+        : mover.changeFile(
+            fileId,
+            file,
+            change ->
+                planRepair(file, health)
+                    .map(plan -> plan.apply(change))
+                    .orElseGet(Futures::completedVoid));
+  }
+
+  private Optional<Function<ShardMover.Change, CompletableFuture<Void>>> planRepair(
+      FileRecord file, ShardHealth health) {
+    IntPredicate isIntact = index -> health.states().get(index).isIntact();
+    if (!health.isHealthy() && hasEnoughSources(health)) {
+      List<ServerStatus> replicaTargets = chooseReplicaTargets(health.code());
+      if (replicaTargets.size() == FileRecords.REPLICA_COUNT) {
+        return Optional.of(change -> change.convertToReplicas(replicaTargets, isIntact));
+      }
+      Map<Integer, RemoteServer> targetsByIndex = chooseShardTargets(health);
+      if (!targetsByIndex.isEmpty()) {
+        return Optional.of(change -> change.moveShards(targetsByIndex, isIntact));
+      }
+    }
+    return ShardLayouts.hasPendingTargets(file)
+        ? Optional.of(ShardMover.Change::unlistPendingTargets)
+        : Optional.empty();
+  }
+
+  /** Damaged shards and failed disks count, because their readable pages may suffice. */
+  private boolean hasEnoughSources(ShardHealth health) {
+    return health
+            .code()
+            .streamIndexes()
+            .filter(index -> health.states().get(index) != ShardHealth.State.MISSING)
+            .filter(index -> getHolder(health, index).isResponsive())
+            .count()
+        >= health.code().getDataShardCount();
+  }
+
+  private List<ServerStatus> chooseReplicaTargets(ErasureCode code) {
+    if (directory.countMemberDomains() >= code.getShardCount()) {
+      return List.of();
+    }
+    // Replicas take twice the space of shards, and must not take the last of it.
+    Predicate<ServerStatus> isUnfit = it -> it.getIsSpaceLow() || it.getHasInvalidCertificate();
+    Comparator<RemoteServer> order =
+        Comparator.<RemoteServer, Boolean>comparing(
+                it -> it.getStatus().filter(isUnfit).isPresent())
+            .thenComparing(mover::hasFailedRecently)
+            .thenComparingInt(mover::getIncomingCount);
+    return directory
+        .chooseServers(FileKind.STORE_FILE, FileRecords.REPLICA_COUNT, List.of(), order)
+        .stream()
+        .filter(isUnfit.negate())
+        .toList();
+  }
+
+  private Map<Integer, RemoteServer> chooseShardTargets(ShardHealth health) {
+    var peers = new ArrayList<RemoteServer>();
+    var movingIndexes = new ArrayList<Integer>();
+    for (int index = 0; index < health.code().getShardCount(); index++) {
+      if (canStay(health, index)) {
+        peers.add(getHolder(health, index));
+      } else {
+        movingIndexes.add(index);
+      }
+    }
+    // If targets are scarce, lost shards get them before misplaced ones.
+    movingIndexes.sort(Comparator.comparing(index -> health.states().get(index).isIntact()));
+    var targetsByIndex = new TreeMap<Integer, RemoteServer>();
+    for (int index : movingIndexes) {
+      for (ServerStatus status :
+          directory.chooseServers(
+              FileKind.STORE_FILE, 1, peers, createTargetOrder(getHolder(health, index)))) {
+        if (!status.getHasInvalidCertificate()) {
+          peers.add(directory.getServer(status.getServerName()));
+          targetsByIndex.put(index, peers.getLast());
+        }
+      }
+    }
+    return targetsByIndex;
+  }
+
+  /** A file that survives no further loss does not wait for a server that may be restarting. */
+  private boolean canStay(ShardHealth health, int index) {
+    RemoteServer holder = getHolder(health, index);
+    return switch (health.states().get(index)) {
+      case HEALTHY -> true;
+      case MISPLACED, DAMAGED, MISSING -> false;
+      case UNKNOWN ->
+          holder.isResponsive()
+              ? holder.isOperational()
+              : health.countEquivalentCopies() > 1 && !holder.isUnresponsiveFor(repairDelay.get());
+    };
+  }
+
+  /** Prefers {@code holder}, which keeps the file in its group, unless it is busy. */
+  private Comparator<RemoteServer> createTargetOrder(RemoteServer holder) {
+    return Comparator.comparing(RemoteServer::hasInvalidCertificate)
+        .thenComparing(mover::hasFailedRecently)
+        .thenComparing(
+            server ->
+                !server.equals(holder)
+                    || mover.getIncomingCount(server) >= RepairQueue.COPIES_PER_SERVER)
+        .thenComparingInt(mover::getIncomingCount);
+  }
+
+  private RemoteServer getHolder(ShardHealth health, int index) {
+    return directory.getServer(health.serverNames().get(index));
+  }
+}
