@@ -11,7 +11,10 @@ public enum Feature {
   BACKUP_JOBS(2),
 
   /** Shards on file servers, and the catalog records that list them. */
-  ERASURE_CODING(3);
+  ERASURE_CODING(3),
+
+  /** Store files of format version 3, which have columnar blocks. */
+  COLUMNAR_BLOCKS(3);
 
   /** The level of a cluster that release 0.3.0 or an earlier one has created. */
   public static final int BASE_LEVEL = 1;

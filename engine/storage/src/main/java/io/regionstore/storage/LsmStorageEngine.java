@@ -12,6 +12,7 @@ import io.regionstore.protocol.RangeTombstone;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.BackgroundQueue;
 import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.Feature;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.MetricSink;
 import io.regionstore.runtime.Settings;
@@ -51,6 +52,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -78,6 +80,8 @@ public final class LsmStorageEngine implements StorageEngine {
   private final Duration deduplicationRetention;
   private final long maxCachedOutputBytes;
   private final FileSizePolicy fileSizePolicy;
+  private final BooleanSupplier allowsColumnarBlocks;
+  private final boolean allowsColumnarFlushes;
 
   /** File bytes per memtable row byte in each table's last flush, by table id. */
   private final Map<Long, Double> storedBytesRatios = new HashMap<>();
@@ -89,7 +93,8 @@ public final class LsmStorageEngine implements StorageEngine {
         fileAccess,
         settings,
         /* maxFileCount= */ Integer.MAX_VALUE,
-        new LargeRowMemory());
+        new LargeRowMemory(),
+        /* isFeatureEnabled= */ _ -> false);
   }
 
   public LsmStorageEngine(
@@ -97,7 +102,12 @@ public final class LsmStorageEngine implements StorageEngine {
       FileAccess fileAccess,
       Settings settings,
       int maxFileCount,
-      LargeRowMemory largeRows) {
+      LargeRowMemory largeRows,
+      Predicate<Feature> isFeatureEnabled) {
+    boolean isColumnarConfigured = settings.get(StorageSettings.COLUMNAR_BLOCKS);
+    allowsColumnarBlocks =
+        () -> isColumnarConfigured && isFeatureEnabled.test(Feature.COLUMNAR_BLOCKS);
+    allowsColumnarFlushes = settings.get(StorageSettings.COLUMNAR_FLUSHES);
     this.largeRows = largeRows;
     fileSizePolicy = new FileSizePolicy(settings.get(StorageSettings.MAX_FILE_SIZE), maxFileCount);
     long blockBytes = settings.get(StorageSettings.BLOCK_SIZE);
@@ -121,7 +131,8 @@ public final class LsmStorageEngine implements StorageEngine {
             compactionPacer.getThrottle(),
             compactionPacer::awaitStepPermit,
             /* cachesDataBlocks= */ false,
-            /* expectedOutputBytes= */ 0);
+            /* expectedOutputBytes= */ 0,
+            /* allowsColumnarBlocks= */ false);
     readBudget =
         new ReadBudget(environment.getEventLoop(), settings.get(StorageSettings.BLOCK_CACHE_SIZE));
     loader = new BlockLoader(fileAccess, cache, readBudget);
@@ -230,7 +241,8 @@ public final class LsmStorageEngine implements StorageEngine {
                 /* cachesOutput= */ true,
                 jobResources.blockBytes(),
                 (long) expectedFileBytes,
-                isSpill ? Long.MAX_VALUE : fileSizePolicy.selectMaxFileBytes(regionBytes)),
+                isSpill ? Long.MAX_VALUE : fileSizePolicy.selectMaxFileBytes(regionBytes),
+                allowsColumnarFlushes && !isSpill && allowsColumnarBlocks.getAsBoolean()),
             inputs,
             times.readMicros(),
             getMinOperationTimeNanos(times));
@@ -451,7 +463,8 @@ public final class LsmStorageEngine implements StorageEngine {
         jobResources.blockBytes()
             * (schema.getSeriesPrefixLength() > 0 ? MERGED_SERIES_BLOCK_FACTOR : 1),
         inputBytes,
-        selectMaxFileBytes(store.listFiles()));
+        selectMaxFileBytes(store.listFiles()),
+        allowsColumnarBlocks.getAsBoolean());
   }
 
   private CompactionPolicy createPolicy(

@@ -38,6 +38,18 @@ public final class StorageSettings {
           "The uncompressed size of a store file block, at most 16MiB. Larger blocks compress better, and make"
               + " a cache miss cost more.");
 
+  public static final Setting<Boolean> COLUMNAR_BLOCKS =
+      Setting.ofBoolean(
+          "storage.columnar-blocks",
+          "true",
+          "Whether new files store similar rows by column where that saves an eighth of their size. Such files are read with either value.");
+
+  public static final Setting<Boolean> COLUMNAR_FLUSHES =
+      Setting.ofBoolean(
+          "storage.columnar-flushes",
+          "false",
+          "Whether flushes write columnar blocks too, and not only compactions.");
+
   public static final Setting<Long> MAX_FILE_SIZE =
       Setting.ofSize(
           "storage.max-file-size",
@@ -77,6 +89,8 @@ public final class StorageSettings {
           BLOCK_CACHE_SIZE,
           BLOCK_CACHE_GROWTH,
           BLOCK_SIZE,
+          COLUMNAR_BLOCKS,
+          COLUMNAR_FLUSHES,
           MAX_FILE_SIZE,
           COMPACTION_RATE,
           MAX_ROW_SIZE,

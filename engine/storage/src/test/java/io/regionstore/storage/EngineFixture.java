@@ -25,6 +25,8 @@ public final class EngineFixture {
 
   final LargeRowMemory largeRows = new LargeRowMemory();
 
+  boolean areFeaturesEnabled = true;
+
   public StorageEngine engine;
   public TableSchema schema;
   public long nowMicros = START_MICROS;
@@ -50,7 +52,12 @@ public final class EngineFixture {
   public void restartEngine() {
     engine =
         new LsmStorageEngine(
-            environment, fileAccess, settings, /* maxFileCount= */ Integer.MAX_VALUE, largeRows);
+            environment,
+            fileAccess,
+            settings,
+            /* maxFileCount= */ Integer.MAX_VALUE,
+            largeRows,
+            /* isFeatureEnabled= */ _ -> areFeaturesEnabled);
   }
 
   /** Replaces a family's rule, as the master does. */

@@ -83,7 +83,9 @@ class LongKeyTest {
   @Test
   void retainsABoundedPartOfTheIndexesWhileWriting() {
     var buffer = new FileBuffer(/* maxMetadataBytes= */ 1 << 20);
-    var writer = new StoreFileWriter(buffer, 8 << 10, /* seriesPrefixLength= */ 0);
+    var writer =
+        new StoreFileWriter(
+            buffer, 8 << 10, /* seriesPrefixLength= */ 0, /* allowsColumnarBlocks= */ false);
     for (String key : createKeys(20_000, 4_096)) {
       writer.addRow(
           Slice.wrap(TestData.toBytes(key)), Slice.wrap(TestData.packMutations(List.of(CELL))));

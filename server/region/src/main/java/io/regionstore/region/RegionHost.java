@@ -139,7 +139,8 @@ public final class RegionHost {
             fileAccess,
             process.settings(),
             process.settings().get(RegionSettings.MAX_FILE_COUNT),
-            processBudgets.largeRows);
+            processBudgets.largeRows,
+            process.features()::isEnabled);
     host =
         new HostContext(
             process.environment(),

@@ -23,6 +23,9 @@ public final class BlockCache {
   /** The uses after which a data block evicts others from the decoded tier. */
   private static final int ADMISSION_USE_COUNT = 4;
 
+  /** Decoding all rows of a columnar block costs about as much as this many reads of a few. */
+  private static final int COLUMNAR_ADMISSION_INTERVAL = 16;
+
   /** A block is not idle until long scans have decoded this many, which takes about a second. */
   static final int MIN_IDLE_TICK_COUNT = 1 << 16;
 
@@ -94,8 +97,11 @@ public final class BlockCache {
   /**
    * Decodes a block of the compressed tier, or returns null. A data block is valid as long as
    * {@code arrays}.
+   *
+   * @param isProjected whether the request reads only some columns
    */
-  @Nullable Cacheable decodeCompressedBlock(BlockId id, boolean countsAsUse, ArrayScope arrays) {
+  @Nullable Cacheable decodeCompressedBlock(
+      BlockId id, boolean countsAsUse, boolean isProjected, ArrayScope arrays) {
     CompressedBlockCache.Hit hit =
         compressedBlocks.findBlock(id.fileId(), id.offset(), countsAsUse);
     if (hit == null) {
@@ -107,6 +113,13 @@ public final class BlockCache {
         kind == BlockCodec.DATA_KIND
             ? BlockCodec.decodeDataBlock(hit.array(), hit.offset(), id.fileId(), arrays)
             : BlockCodec.decodeBlock(hit.array(), hit.offset(), id.fileId());
+    if (block instanceof SortedBlock rows && rows.isColumnar()) {
+      int interval =
+          decodedBlocks.hasFreeSpace(block) ? ADMISSION_USE_COUNT : COLUMNAR_ADMISSION_INTERVAL;
+      if (countsAsUse ? hit.useCount() % interval != 0 : isProjected) {
+        return block;
+      }
+    }
     if ((kind != BlockCodec.DATA_KIND && kind != BlockCodec.VALUE_KIND)
         || decodedBlocks.hasFreeSpace(block)
         || (countsAsUse

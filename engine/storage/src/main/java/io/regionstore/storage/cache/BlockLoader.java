@@ -192,7 +192,9 @@ public final class BlockLoader {
     if (retainedBlock != null) {
       return retainedBlock;
     }
-    Cacheable block = cache.decodeCompressedBlock(id, countsAsUse, context.getArrayScope());
+    Cacheable block =
+        cache.decodeCompressedBlock(
+            id, countsAsUse, context.getProjection() != null, context.getArrayScope());
     if (block != null) {
       context.getBlocks().offerDecodedBlock(id, block);
     }

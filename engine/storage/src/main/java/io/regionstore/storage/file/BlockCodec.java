@@ -7,6 +7,7 @@ import io.regionstore.runtime.compression.AdaptiveCompressor;
 import io.regionstore.runtime.compression.AdaptiveCompressor.Payload;
 import io.regionstore.runtime.compression.Codec;
 import io.regionstore.storage.cache.Cacheable;
+import io.regionstore.storage.columnar.ColumnarBlock;
 import io.regionstore.storage.row.Bytes;
 import io.regionstore.storage.row.CellIndex;
 import io.regionstore.storage.row.Slice;
@@ -20,9 +21,10 @@ import java.util.zip.DataFormatException;
  * block = checksum:4 kind:1 payloadLength:4 contentLength:4 payload
  * </pre>
  *
- * <p>A payload that is as long as the content is the content. A shorter one is in {@link
- * Codec#ZSTD} if the highest bit of {@code kind} is set, and otherwise in {@link Codec#LZ4}. The
- * checksum is the CRC32C of the block's 8-byte file offset and all that follows the checksum.
+ * <p>If bit 6 of {@code kind} is set, the payload is a {@link ColumnarBlock}. Any other payload
+ * that is as long as the content is the content. A shorter one is in {@link Codec#ZSTD} if the
+ * highest bit of {@code kind} is set, and otherwise in {@link Codec#LZ4}. The checksum is the
+ * CRC32C of the block's 8-byte file offset and all that follows the checksum.
  */
 public final class BlockCodec {
   static final int HEADER_BYTES = 13;
@@ -47,6 +49,7 @@ public final class BlockCodec {
   private static final int CONTENT_LENGTH_OFFSET = 9;
 
   private static final int ZSTD_FLAG = 0x80;
+  private static final int COLUMNAR_FLAG = 0x40;
 
   private BlockCodec() {}
 
@@ -77,10 +80,34 @@ public final class BlockCodec {
     } else {
       payload = compressor.compress(content, 0, contentLength, target, offset + HEADER_BYTES);
     }
-    target[offset + KIND_OFFSET] = (byte) (payload.codec() == Codec.ZSTD ? kind | ZSTD_FLAG : kind);
-    Bytes.setInt(target, offset + PAYLOAD_LENGTH_OFFSET, payload.length());
+    int flaggedKind = payload.codec() == Codec.ZSTD ? kind | ZSTD_FLAG : kind;
+    return writeHeader(flaggedKind, payload.length(), contentLength, fileOffset, target, offset);
+  }
+
+  /** Writes a data block whose {@code payload} is columnar, and returns its length. */
+  static int encodeColumnarBlock(
+      Slice payload, int contentLength, long fileOffset, byte[] target, int offset) {
+    System.arraycopy(
+        payload.getArray(),
+        payload.getOffset(),
+        target,
+        offset + HEADER_BYTES,
+        payload.getLength());
+    return writeHeader(
+        DATA_KIND | COLUMNAR_FLAG, payload.getLength(), contentLength, fileOffset, target, offset);
+  }
+
+  private static int writeHeader(
+      int flaggedKind,
+      int payloadLength,
+      int contentLength,
+      long fileOffset,
+      byte[] target,
+      int offset) {
+    target[offset + KIND_OFFSET] = (byte) flaggedKind;
+    Bytes.setInt(target, offset + PAYLOAD_LENGTH_OFFSET, payloadLength);
     Bytes.setInt(target, offset + CONTENT_LENGTH_OFFSET, contentLength);
-    int length = HEADER_BYTES + payload.length();
+    int length = HEADER_BYTES + payloadLength;
     Bytes.setInt(target, offset, computeChecksum(target, offset, length, fileOffset));
     return length;
   }
@@ -92,7 +119,18 @@ public final class BlockCodec {
   }
 
   public static byte getKind(byte[] array, int offset) {
-    return (byte) (array[offset + KIND_OFFSET] & ~ZSTD_FLAG);
+    return (byte) (array[offset + KIND_OFFSET] & ~(ZSTD_FLAG | COLUMNAR_FLAG));
+  }
+
+  private static boolean isColumnar(byte[] array, int offset) {
+    return (array[offset + KIND_OFFSET] & COLUMNAR_FLAG) != 0;
+  }
+
+  private static ColumnarRows parseColumnarRows(
+      byte[] array, int offset, long fileId, ArrayScope arrays) {
+    var payload = new Slice();
+    payload.set(array, offset + HEADER_BYTES, Bytes.getInt(array, offset + PAYLOAD_LENGTH_OFFSET));
+    return ColumnarRows.parsePayload(fileId, payload, getContentLength(array, offset), arrays);
   }
 
   /** Returns the content length of the block at {@code offset}, or throws {@code CORRUPTED}. */
@@ -107,8 +145,15 @@ public final class BlockCodec {
     return getContentLength(array, offset);
   }
 
-  /** Writes the content of a verified block to the start of {@code target}. */
+  /**
+   * Writes the content of a verified block to the start of {@code target}. A data block needs
+   * {@link ColumnarBlock#PADDING_BYTES} after it.
+   */
   static void extractContent(byte[] array, int offset, long fileId, byte[] target) {
+    if (isColumnar(array, offset)) {
+      parseColumnarRows(array, offset, fileId, ArrayScope.UNPOOLED).writeContent(target);
+      return;
+    }
     int payloadLength = Bytes.getInt(array, offset + PAYLOAD_LENGTH_OFFSET);
     int contentLength = getContentLength(array, offset);
     boolean isZstd = (array[offset + KIND_OFFSET] & ZSTD_FLAG) != 0;
@@ -128,6 +173,9 @@ public final class BlockCodec {
   /** Decodes a verified data block into an array of {@code arrays}, so it must not be cached. */
   public static SortedBlock decodeDataBlock(
       byte[] array, int offset, long fileId, ArrayScope arrays) {
+    if (isColumnar(array, offset)) {
+      return parseColumnarRows(array, offset, fileId, arrays).decodeKeys(arrays);
+    }
     int length = getContentLength(array, offset);
     byte[] content = arrays.acquireArray(length);
     extractContent(array, offset, fileId, content);
@@ -136,11 +184,14 @@ public final class BlockCodec {
 
   /** Decodes the verified block at {@code offset}. */
   public static Cacheable decodeBlock(byte[] array, int offset, long fileId) {
+    byte kind = getKind(array, offset);
+    if (kind == DATA_KIND) {
+      return decodeDataBlock(array, offset, fileId, ArrayScope.UNPOOLED);
+    }
     byte[] content = new byte[getContentLength(array, offset)];
     extractContent(array, offset, fileId, content);
-    byte kind = getKind(array, offset);
     return switch (kind) {
-      case DATA_KIND, INDEX_KIND -> SortedBlock.decode(content);
+      case INDEX_KIND -> SortedBlock.decode(content);
       case FILTER_KIND -> new BloomFilter(content);
       case VALUE_KIND -> new ExternalValue.Content(Slice.wrap(content), new CellIndex());
       case SUMMARY_KIND -> FileSummary.decode(content);

@@ -56,11 +56,24 @@ public record BloomFilter(byte[] bits) implements Cacheable {
 
   /** Collects the keys of one filter after another. */
   static final class Builder {
+    private final int prefixLength;
     private long[] hashes = new long[64];
     private int hashCount;
 
-    /** Adds the first {@code length} bytes of {@code key}. Consecutive repeats take no space. */
-    void addKey(Slice key, int length) {
+    /**
+     * Collects the first {@code prefixLength} bytes of keys that have them, or whole keys if it is
+     * 0.
+     */
+    Builder(int prefixLength) {
+      this.prefixLength = prefixLength;
+    }
+
+    /** Consecutive repeats take no space. */
+    void addKey(Slice key) {
+      if (key.getLength() < prefixLength) {
+        return;
+      }
+      int length = prefixLength == 0 ? key.getLength() : prefixLength;
       long hash = hashKey(key.getArray(), key.getOffset(), length);
       if (hashCount > 0 && hashes[hashCount - 1] == hash) {
         return;

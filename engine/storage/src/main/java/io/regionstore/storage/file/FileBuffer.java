@@ -35,6 +35,7 @@ public final class FileBuffer {
   private final List<BlockHandle> pendingDataBlocks = new ArrayList<>();
 
   private long remainingMetadataBytes;
+  private boolean hasColumnarBlock;
 
   /** Creates a buffer that keeps up to {@code maxMetadataBytes} of indexes and filters. */
   public FileBuffer(long maxMetadataBytes) {
@@ -56,11 +57,23 @@ public final class FileBuffer {
   BlockHandle writeBlock(
       byte kind, AdaptiveCompressor compressor, byte[] content, int contentLength) {
     reserve(BlockCodec.getMaxBlockLength(contentLength));
-    var handle =
-        new BlockHandle(
-            fileSizeBytes,
-            BlockCodec.encodeBlock(
-                kind, compressor, content, contentLength, fileSizeBytes, array, pendingLength));
+    return recordBlock(
+        kind,
+        BlockCodec.encodeBlock(
+            kind, compressor, content, contentLength, fileSizeBytes, array, pendingLength));
+  }
+
+  BlockHandle writeColumnarBlock(Slice payload, int contentLength) {
+    hasColumnarBlock = true;
+    reserve(BlockCodec.HEADER_BYTES + payload.getLength());
+    return recordBlock(
+        BlockCodec.DATA_KIND,
+        BlockCodec.encodeColumnarBlock(
+            payload, contentLength, fileSizeBytes, array, pendingLength));
+  }
+
+  private BlockHandle recordBlock(byte kind, int length) {
+    var handle = new BlockHandle(fileSizeBytes, length);
     pendingLength += handle.length();
     fileSizeBytes += handle.length();
     if (kind == BlockCodec.DATA_KIND || kind == BlockCodec.VALUE_KIND) {
@@ -109,7 +122,9 @@ public final class FileBuffer {
   void writeSummaryAndFooter(long startOffset, FileSummary summary) {
     metadataBlocks.put(BlockId.getSummaryOffset(startOffset), summary);
     byte[] content = summary.encode();
-    byte[] footer = FileSummary.encodeFooter(writeMetadataBlock(BlockCodec.SUMMARY_KIND, content));
+    byte[] footer =
+        FileSummary.encodeFooter(
+            writeMetadataBlock(BlockCodec.SUMMARY_KIND, content), hasColumnarBlock);
     reserve(footer.length);
     System.arraycopy(footer, 0, array, pendingLength, footer.length);
     pendingLength += footer.length;

@@ -32,6 +32,13 @@ public final class FileCursor extends SourceCursor {
   private @Nullable SortedBlock block;
   private int entryIndex;
 
+  /**
+   * Set while {@link #block} is a decoded range of this block, from {@link #rangeStartIndex} on.
+   */
+  private @Nullable SortedBlock columnarBlock;
+
+  private int rangeStartIndex;
+
   private boolean hasPartitionGroups;
   private boolean hasSeriesFilter;
   private int rowsPerBlock;
@@ -53,6 +60,11 @@ public final class FileCursor extends SourceCursor {
     while (true) {
       if (block != null) {
         entryIndex += direction;
+        if (columnarBlock != null && !block.hasEntry(entryIndex)) {
+          block = columnarBlock;
+          entryIndex += rangeStartIndex;
+          columnarBlock = null;
+        }
         if (block.hasEntry(entryIndex)) {
           block.readKey(entryIndex, key);
           returnedRowCount++;
@@ -96,7 +108,7 @@ public final class FileCursor extends SourceCursor {
 
   @Override
   public int copyPlainRows(PageRequest request, @Nullable Slice stopKey) {
-    SortedBlock rows = requireNonNull(block);
+    SortedBlock rows = decodeValues();
     if (!rows.describeRows().isSelectedBy(request.filter())) {
       return 0;
     }
@@ -162,7 +174,31 @@ public final class FileCursor extends SourceCursor {
     return startOffset + (long) handle.length() * key.getOffset() / entries.getContentLength();
   }
 
+  /**
+   * Returns the current block. A columnar one is replaced by the rows that are likely to be read.
+   */
+  private SortedBlock decodeValues() {
+    SortedBlock entries = requireNonNull(block);
+    ColumnarRows columnarRows = entries.getColumnarRows();
+    if (columnarRows == null) {
+      return entries;
+    }
+    int laterCount = Math.min(predictRowCount(), Math.max(0, countLaterRows(entries, null)));
+    columnarBlock = entries;
+    rangeStartIndex = query.isReverse() ? entryIndex - laterCount : entryIndex;
+    entryIndex -= rangeStartIndex;
+    block =
+        columnarRows.decodeRows(
+            rangeStartIndex,
+            rangeStartIndex + laterCount + 1,
+            context.getProjection(),
+            context.getArrayScope());
+    block.readKey(entryIndex, key);
+    return block;
+  }
+
   private void readValue() {
+    decodeValues();
     value.readField(key.getArray(), key.getEndOffset());
   }
 

@@ -49,9 +49,12 @@ public record FileSummary(
   static final int KEY_FILTER_HANDLE = 1;
   static final int SERIES_FILTER_HANDLE = 2;
 
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
-  /** Version 1 differs only in that it has no zstd blocks. */
+  /** The version of a file without columnar blocks, which release 0.3.0 can read. */
+  private static final int ROW_FORMAT_VERSION = 2;
+
+  /** Version 1 differs from 2 only in that it has no zstd blocks. */
   private static final int MIN_FORMAT_VERSION = 1;
 
   /** "RGNSTORE" in ASCII. */
@@ -86,10 +89,10 @@ public record FileSummary(
     return output.toByteArray();
   }
 
-  static byte[] encodeFooter(BlockHandle summaryHandle) {
+  static byte[] encodeFooter(BlockHandle summaryHandle, boolean hasColumnarBlock) {
     return ByteBuffer.allocate(FOOTER_BYTES)
         .putInt(summaryHandle.length())
-        .putInt(FORMAT_VERSION)
+        .putInt(hasColumnarBlock ? FORMAT_VERSION : ROW_FORMAT_VERSION)
         .putLong(MAGIC)
         .array();
   }

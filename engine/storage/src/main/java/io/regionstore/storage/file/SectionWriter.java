@@ -26,7 +26,10 @@ final class SectionWriter {
   private long entryCount;
   private long blockCount;
 
-  /** Creates a writer that ends each partition with the present content of {@code filters}. */
+  /** What the partition's index would grow by in the row format. It bounds the filters' sizes. */
+  private int savedIndexBytes;
+
+  /** Creates a writer that ends each partition with {@code filters} of its keys. */
   SectionWriter(FileBuffer buffer, int blockBytes, List<BloomFilter.Builder> filters) {
     this.buffer = buffer;
     this.blockBytes = blockBytes;
@@ -48,12 +51,36 @@ final class SectionWriter {
 
   void addEntry(Slice key, Slice value) {
     appendEntry(key, value);
-    if (isBlockFull(dataBlock, MIN_KEYS_PER_DATA_BLOCK)) {
+    if (isBlockFull(dataBlock.getLength(), MIN_KEYS_PER_DATA_BLOCK)) {
       finishFullBlock();
     }
   }
 
+  /** Adds the entries in {@code rows} as one block with a columnar payload. */
+  void addColumnarBlock(ByteWriter payload, ByteWriter rows) {
+    if (dataBlock.getLength() > 0) {
+      finishDataBlock();
+    }
+    var delta = new Slice();
+    for (int offset = 0; offset < rows.getLength(); offset = delta.getEndOffset()) {
+      lastKey.readField(rows.getArray(), offset);
+      delta.readField(rows.getArray(), lastKey.getEndOffset());
+      addToFilters(lastKey);
+      entryCount++;
+    }
+    // The caller reuses its array.
+    lastKey.set(lastKey.toByteArray(), 0, lastKey.getLength());
+    writeIndexEntry(
+        partitionIndex, List.of(buffer.writeColumnarBlock(Slice.wrap(payload), rows.getLength())));
+    blockCount++;
+    savedIndexBytes +=
+        Math.max(0, rows.getLength() / getFullDataBlockBytes(lastKey) - 1)
+            * (lastKey.getLength() + BlockHandle.ENCODED_BYTES);
+    finishPartitionIfFull();
+  }
+
   private void appendEntry(Slice key, Slice value) {
+    addToFilters(key);
     key.writeField(dataBlock);
     int keyOffset = dataBlock.getLength() - key.getLength();
     value.writeField(dataBlock);
@@ -61,17 +88,36 @@ final class SectionWriter {
     entryCount++;
   }
 
+  private void addToFilters(Slice key) {
+    for (int index = 0; index < filters.size(); index++) {
+      filters.get(index).addKey(key);
+    }
+  }
+
   private void finishFullBlock() {
     finishDataBlock();
-    if (isBlockFull(partitionIndex, MIN_KEYS_PER_INDEX_BLOCK)) {
+    finishPartitionIfFull();
+  }
+
+  private void finishPartitionIfFull() {
+    if (isBlockFull(partitionIndex.getLength() + savedIndexBytes, MIN_KEYS_PER_INDEX_BLOCK)) {
       finishPartition();
     }
   }
 
-  private boolean isBlockFull(ByteWriter block, int minKeyCount) {
-    return block.getLength() >= blockBytes
-        && (lastKey.getLength() <= MAX_SHORT_KEY_BYTES
-            || block.getLength() >= minKeyCount * lastKey.getLength());
+  private boolean isBlockFull(int length, int minKeyCount) {
+    return length >= getFullBlockBytes(lastKey, minKeyCount);
+  }
+
+  /** Returns the length at which a data block in the row format ends with {@code key}. */
+  int getFullDataBlockBytes(Slice key) {
+    return getFullBlockBytes(key, MIN_KEYS_PER_DATA_BLOCK);
+  }
+
+  private int getFullBlockBytes(Slice key, int minKeyCount) {
+    return key.getLength() <= MAX_SHORT_KEY_BYTES
+        ? blockBytes
+        : Math.max(blockBytes, minKeyCount * key.getLength());
   }
 
   /** Returns the bytes that the finished partitions add to the file's summary. */
@@ -109,6 +155,7 @@ final class SectionWriter {
     filters.forEach(filter -> handles.add(buffer.writeFilter(filter.buildFilter())));
     writeIndexEntry(sectionIndex, handles);
     partitionIndex.truncate(0);
+    savedIndexBytes = 0;
   }
 
   private void writeIndexEntry(ByteWriter index, List<BlockHandle> handles) {

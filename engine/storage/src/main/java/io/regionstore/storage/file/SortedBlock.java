@@ -1,6 +1,7 @@
 package io.regionstore.storage.file;
 
 import io.regionstore.protocol.ByteReader;
+import io.regionstore.runtime.ArrayScope;
 import io.regionstore.storage.cache.Cacheable;
 import io.regionstore.storage.row.Bytes;
 import io.regionstore.storage.row.CellIndex;
@@ -47,7 +48,10 @@ public final class SortedBlock implements Cacheable {
 
   private @Nullable PlainCells plainCells;
 
-  private SortedBlock(byte[] content, int[] entryOffsets) {
+  private final @Nullable ColumnarRows columnarRows;
+
+  SortedBlock(byte[] content, int[] entryOffsets, @Nullable ColumnarRows columnarRows) {
+    this.columnarRows = columnarRows;
     this.content = content;
     this.entryOffsets = entryOffsets;
     entryCount = entryOffsets.length - 1;
@@ -80,12 +84,23 @@ public final class SortedBlock implements Cacheable {
       }
       entryOffsets[entryCount] = reader.getPosition();
     }
-    return new SortedBlock(content, Arrays.copyOf(entryOffsets, entryCount + 1));
+    return new SortedBlock(content, Arrays.copyOf(entryOffsets, entryCount + 1), null);
   }
 
-  /** Returns an equal block that has an array of its own. */
+  /** Returns an equal block that has an array of its own, with all values decoded. */
   public SortedBlock copyBlock() {
-    return new SortedBlock(Arrays.copyOf(content, getContentLength()), entryOffsets);
+    return columnarRows == null
+        ? new SortedBlock(Arrays.copyOf(content, getContentLength()), entryOffsets, null)
+        : columnarRows.decodeRows(0, entryCount, null, ArrayScope.UNPOOLED);
+  }
+
+  /** Returns whether the entries have only keys, and their values are decoded on demand. */
+  public boolean isColumnar() {
+    return columnarRows != null;
+  }
+
+  @Nullable ColumnarRows getColumnarRows() {
+    return columnarRows;
   }
 
   int getContentLength() {
@@ -229,6 +244,7 @@ public final class SortedBlock implements Cacheable {
 
   @Override
   public long getSizeBytes() {
-    return getContentLength() + (long) (Integer.BYTES + Long.BYTES) * entryCount;
+    int decodedLength = columnarRows == null ? getContentLength() : columnarRows.contentLength();
+    return decodedLength + (long) (Integer.BYTES + Long.BYTES) * entryCount;
   }
 }

@@ -11,7 +11,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes one store file, in format version 2. It does no I/O.
+ * Encodes one store file, in format version 2, or 3 if it has columnar blocks. It does no I/O.
  *
  * <pre>
  * file             = rowPartition* deduplicationRecordPartition* summaryBlock footer
@@ -29,41 +29,52 @@ public final class StoreFileWriter {
   private final int seriesPrefixLength;
   private final FileBuffer buffer;
   private final long startOffset;
-  private final BloomFilter.Builder keyFilter = new BloomFilter.Builder();
-  private final BloomFilter.Builder seriesFilter = new BloomFilter.Builder();
   private final SeriesIndex.Builder seriesIndex;
   private final FileStatistics statistics;
   private final SectionWriter rows;
+  private final @Nullable ColumnarWriter columnarRows;
   private final SectionWriter deduplicationRecords;
   private @Nullable SortedBlock rowIndex;
   private long deduplicationOffset;
 
   /** Writes at the end of {@code buffer}. Stored offsets count from the physical file's start. */
-  public StoreFileWriter(FileBuffer buffer, int blockBytes, int seriesPrefixLength) {
+  public StoreFileWriter(
+      FileBuffer buffer, int blockBytes, int seriesPrefixLength, boolean allowsColumnarBlocks) {
     this.buffer = buffer;
     this.startOffset = buffer.getFileSizeBytes();
     this.seriesPrefixLength = seriesPrefixLength;
     seriesIndex = new SeriesIndex.Builder(seriesPrefixLength);
     statistics = new FileStatistics(seriesPrefixLength);
+    var keyFilter = new BloomFilter.Builder(/* prefixLength= */ 0);
     rows =
         new SectionWriter(
             buffer,
             blockBytes,
-            seriesPrefixLength > 0 ? List.of(keyFilter, seriesFilter) : List.of(keyFilter));
+            seriesPrefixLength > 0
+                ? List.of(keyFilter, new BloomFilter.Builder(seriesPrefixLength))
+                : List.of(keyFilter));
+    columnarRows = allowsColumnarBlocks ? new ColumnarWriter(rows, blockBytes) : null;
     deduplicationRecords = new SectionWriter(buffer, blockBytes, List.of());
   }
 
   public void addRow(Slice key, Slice delta) {
-    keyFilter.addKey(key, key.getLength());
     if (seriesPrefixLength > 0 && key.getLength() >= seriesPrefixLength) {
-      seriesFilter.addKey(key, seriesPrefixLength);
       seriesIndex.addKey(key);
     }
     statistics.addRow(key, delta);
     if (rows.isExternal(delta)) {
+      flushColumnarRows();
       rows.addExternalEntry(key, delta, /* isRow= */ true);
+    } else if (columnarRows != null) {
+      columnarRows.addRow(key, delta);
     } else {
       rows.addEntry(key, delta);
+    }
+  }
+
+  private void flushColumnarRows() {
+    if (columnarRows != null) {
+      columnarRows.flushRows();
     }
   }
 
@@ -74,6 +85,7 @@ public final class StoreFileWriter {
 
   /** Ends the row section. Deduplication records follow. */
   public void finishRows() {
+    flushColumnarRows();
     rowIndex = rows.finishSection();
     deduplicationOffset = buffer.getFileSizeBytes();
   }

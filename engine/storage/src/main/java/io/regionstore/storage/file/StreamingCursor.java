@@ -4,6 +4,7 @@ import io.regionstore.protocol.ByteReader;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.runtime.Futures;
 import io.regionstore.storage.FileAccess;
+import io.regionstore.storage.columnar.ColumnarBlock;
 import io.regionstore.storage.read.SourceCursor;
 import io.regionstore.storage.read.ValueSink;
 import io.regionstore.storage.row.Bytes;
@@ -138,8 +139,8 @@ public final class StreamingCursor extends SourceCursor {
         BlockCodec.verifyBlock(
             input, inputPosition, fileId, new BlockHandle(blockOffset, requiredBytes));
     if (BlockCodec.getKind(input, inputPosition) == BlockCodec.DATA_KIND) {
-      if (content.length < contentLength) {
-        content = new byte[contentLength + contentLength / 8];
+      if (content.length < contentLength + ColumnarBlock.PADDING_BYTES) {
+        content = new byte[contentLength + contentLength / 8 + ColumnarBlock.PADDING_BYTES];
       }
       BlockCodec.extractContent(input, inputPosition, fileId, content);
       entries.reset(content, 0, contentLength);

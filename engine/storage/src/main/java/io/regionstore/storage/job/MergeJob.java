@@ -62,7 +62,8 @@ public final class MergeJob {
       Throttle throttle,
       Supplier<CompletableFuture<Void>> stepPermits,
       boolean cachesDataBlocks,
-      long expectedOutputBytes) {
+      long expectedOutputBytes,
+      boolean allowsColumnarBlocks) {
     public Resources withOutput(
         FileAccess outputFileAccess,
         Throttle outputThrottle,
@@ -70,7 +71,8 @@ public final class MergeJob {
         boolean cachesOutput,
         int outputBlockBytes,
         long outputBytes,
-        long outputMaxFileBytes) {
+        long outputMaxFileBytes,
+        boolean allowsColumnarOutput) {
       return new Resources(
           environment,
           outputFileAccess,
@@ -81,7 +83,8 @@ public final class MergeJob {
           outputThrottle,
           outputStepPermits,
           cachesOutput,
-          outputBytes);
+          outputBytes,
+          allowsColumnarOutput);
     }
 
     /**
@@ -225,7 +228,8 @@ public final class MergeJob {
           new StoreFileWriter(
               file.getBuffer(),
               resources.blockBytes(),
-              input.filter().retention().schema().getSeriesPrefixLength());
+              input.filter().retention().schema().getSeriesPrefixLength(),
+              resources.allowsColumnarBlocks());
       this.bounds = bounds;
       this.isPacked = isPacked;
     }

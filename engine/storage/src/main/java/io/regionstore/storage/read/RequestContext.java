@@ -9,6 +9,7 @@ import io.regionstore.storage.RowReservation;
 import io.regionstore.storage.WouldBlockException;
 import io.regionstore.storage.cache.BlockLoader;
 import io.regionstore.storage.cache.RequestBlocks;
+import io.regionstore.storage.columnar.Projection;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -21,6 +22,7 @@ public final class RequestContext implements ReadContext {
 
   private final RequestBlocks blocks;
   private ArrayScope arrays = ArrayScope.UNPOOLED;
+  private @Nullable Projection projection;
   private long newestLsn;
   private long filterCostBytes;
   private BooleanSupplier yieldCondition = () -> false;
@@ -70,6 +72,15 @@ public final class RequestContext implements ReadContext {
   @Override
   public void setArrayScope(ArrayScope arrays) {
     this.arrays = arrays;
+  }
+
+  /** Returns the parts of rows that the running scan needs, or null if it needs all. */
+  public @Nullable Projection getProjection() {
+    return projection;
+  }
+
+  void setProjection(@Nullable Projection projection) {
+    this.projection = projection;
   }
 
   public ArrayScope getArrayScope() {

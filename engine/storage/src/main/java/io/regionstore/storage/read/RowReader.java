@@ -120,8 +120,10 @@ public final class RowReader {
   public ScanResponse scanPage(
       SourceSet sources, ScanRequest request, CellFilter filter, RequestContext context) {
     try {
+      context.setProjection(filter.createProjection());
       return readPage(sources, request, filter, context);
     } finally {
+      context.setProjection(null);
       releaseLargeRow();
     }
   }

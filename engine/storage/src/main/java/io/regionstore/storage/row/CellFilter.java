@@ -6,6 +6,7 @@ import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.MutationCursor;
 import io.regionstore.protocol.RetentionRule;
 import io.regionstore.protocol.TableSchema;
+import io.regionstore.storage.columnar.Projection;
 import io.regionstore.storage.filter.FilterProgram;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,6 +32,9 @@ public record CellFilter(
       Comparator.comparingInt(ColumnSelector::getFamilyId)
           .thenComparing(ColumnSelector::hasQualifier)
           .thenComparing(ColumnSelector::getQualifier, KeyRange.KEY_ORDER);
+
+  /** A projection tests each column of each block against every span. */
+  private static final int MAX_PROJECTED_SPAN_COUNT = 64;
 
   static final CellFilter KEEP_ALL = forRewrite(TableSchema.getDefaultInstance(), 0);
 
@@ -117,6 +121,15 @@ public record CellFilter(
         && !selection.getIsKeysOnly()
         && selectsEveryColumn()
         && RetentionVersions.getCurrent(retention.schema()) == 0;
+  }
+
+  /** Returns the parts of stored rows that a scan with this filter reads, or null for all. */
+  public @Nullable Projection createProjection() {
+    boolean needsValues = program != null || !selection.getIsKeysOnly();
+    return (needsValues && selection.getColumnsCount() == 0)
+            || spans.size() > MAX_PROJECTED_SPAN_COUNT
+        ? null
+        : new Projection(cell -> spans.stream().anyMatch(span -> span.contains(cell)), needsValues);
   }
 
   boolean isBelowEndTimestamp(long timestampMicros) {

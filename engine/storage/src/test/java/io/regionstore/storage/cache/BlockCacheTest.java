@@ -70,7 +70,10 @@ final class BlockCacheTest {
       } else {
         cache.addCompressedBlock(fileId, new BlockHandle(offset, length), block, 0);
         cache.decodeCompressedBlock(
-            new BlockId(fileId, offset), /* countsAsUse= */ false, ArrayScope.UNPOOLED);
+            new BlockId(fileId, offset),
+            /* countsAsUse= */ false,
+            /* isProjected= */ false,
+            ArrayScope.UNPOOLED);
       }
     }
     return hitCount;

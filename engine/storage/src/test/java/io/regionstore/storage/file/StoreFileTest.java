@@ -66,11 +66,11 @@ final class StoreFileTest {
     region.applyEntry(createEntry(0));
     region.flushMemtables();
     byte[] content = fixture.fileAccess.files.get(1L);
-    content[content.length - 9] = 3;
+    content[content.length - 9] = 4;
     fixture.restartEngine();
 
     assertThatThrownBy(region::scanKeys)
-        .hasMessageContaining("format version is 3, expected 1 to 2");
+        .hasMessageContaining("format version is 4, expected 1 to 3");
   }
 
   @Test
