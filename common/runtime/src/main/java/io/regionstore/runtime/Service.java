@@ -18,6 +18,11 @@ public interface Service {
     return Optional.empty();
   }
 
+  /** Returns whether the service works, but is not ready for its share of the load yet. */
+  default boolean isWarmingUp() {
+    return false;
+  }
+
   /** Returns the absent processes without which a recovery in this role cannot proceed. */
   default Collection<String> getAwaitedNodeNames() {
     return List.of();

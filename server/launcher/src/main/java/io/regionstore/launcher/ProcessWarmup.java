@@ -61,7 +61,7 @@ record ProcessWarmup(
   }
 
   private CompletableFuture<Void> awaitReadiness() {
-    return service.findUnreadyReason().isEmpty()
+    return service.findUnreadyReason().isEmpty() || service.isWarmingUp()
         ? Futures.completedVoid()
         : Futures.sleep(loop, READINESS_CHECK_INTERVAL).thenCompose(_ -> awaitReadiness());
   }

@@ -53,6 +53,11 @@ public record CertificateCheckedService(Service delegate, Credential credential)
   }
 
   @Override
+  public boolean isWarmingUp() {
+    return delegate.isWarmingUp();
+  }
+
+  @Override
   public boolean hasInvalidCertificate() {
     return credential.findValidityError().isPresent();
   }

@@ -117,7 +117,8 @@ public final class RegionServer implements Service {
   private StorageProvider storageProvider = StorageProvider.NONE;
   private boolean isRegistering;
   private boolean isDraining;
-  private volatile boolean isWarmingUp;
+  private volatile boolean isRunningWarmup;
+  private boolean isInSlowStart = true;
   private volatile boolean hasServedLoad;
   private volatile PolicyRefresher policyRefresher = PolicyRefresher.NONE;
   private volatile BooleanSupplier hasValidCertificate = () -> true;
@@ -283,8 +284,8 @@ public final class RegionServer implements Service {
   }
 
   /** May be called from any thread. */
-  void setWarmingUp(boolean isWarmingUp) {
-    this.isWarmingUp = isWarmingUp;
+  void setRunningWarmup(boolean isRunningWarmup) {
+    this.isRunningWarmup = isRunningWarmup;
   }
 
   /** May be called from any thread. */
@@ -306,9 +307,21 @@ public final class RegionServer implements Service {
     if (membership instanceof Joined joined && joined.mayBeDeposed()) {
       return Optional.of("it reaches no quorum of its log's file servers");
     }
-    return membership instanceof Joined && cluster.getMapVersion() > 0
-        ? Optional.empty()
-        : Optional.of("it is joining the cluster");
+    if (!hasJoined()) {
+      return Optional.of("it is joining the cluster");
+    }
+    return isInSlowStart
+        ? Optional.of("it is warming up, and takes its regions gradually")
+        : Optional.empty();
+  }
+
+  @Override
+  public boolean isWarmingUp() {
+    return hasJoined() && isInSlowStart;
+  }
+
+  private boolean hasJoined() {
+    return membership instanceof Joined && cluster.getMapVersion() > 0;
   }
 
   @Override
@@ -403,6 +416,7 @@ public final class RegionServer implements Service {
   private CompletableFuture<HeartbeatResponse> respondToHeartbeat(HeartbeatRequest request) {
     Joined incarnation = getIncarnation(request.getServerId());
     CompletableFuture<Void> applied = cluster.applyHeartbeat(request);
+    isInSlowStart &= request.getIsInSlowStart();
     master.observeMaster(
         request.getMasterTerm(), request.getMapUpdate().getClusterInfo().getMasterAddress());
     return applied.thenApply(
@@ -459,7 +473,7 @@ public final class RegionServer implements Service {
                 ? fileService.getDirectory().listMissedServerNames()
                 : List.of())
         .setIsNewProcess(isNewProcess)
-        .setIsWarmingUp(isWarmingUp && isNewProcess)
+        .setIsWarmingUp(isRunningWarmup && isNewProcess)
         .setRequests(requests)
         .addAllLocatedRegionIds(locatedRegionIds.drainIds())
         .addAllSplits(request.getIsReportRequested() ? incarnation.host.reportSplits() : List.of())

@@ -35,7 +35,8 @@ public final class ShardedRegionServer implements Service {
   private record Status(
       Optional<String> unreadyReason,
       Set<String> awaitedNodeNames,
-      boolean hasUnreachableRegions) {}
+      boolean hasUnreachableRegions,
+      boolean isWarmingUp) {}
 
   private static final class Shard {
     final EventLoop loop;
@@ -43,7 +44,11 @@ public final class ShardedRegionServer implements Service {
 
     /** A copy for shard 0, which is at most {@link #STATUS_INTERVAL} old. */
     volatile Status publishedStatus =
-        new Status(Optional.of("it is starting"), Set.of(), /* hasUnreachableRegions= */ false);
+        new Status(
+            Optional.of("it is starting"),
+            Set.of(),
+            /* hasUnreachableRegions= */ false,
+            /* isWarmingUp= */ false);
 
     Shard(
         ProcessContext context,
@@ -59,7 +64,8 @@ public final class ShardedRegionServer implements Service {
           ? new Status(
               server.findUnreadyReason(),
               Set.copyOf(server.getAwaitedNodeNames()),
-              server.hasUnreachableRegions())
+              server.hasUnreachableRegions(),
+              server.isWarmingUp())
           : publishedStatus;
     }
   }
@@ -106,13 +112,13 @@ public final class ShardedRegionServer implements Service {
    * an event loop. The balancer meanwhile defers its moves to this process.
    */
   public void warmUp(Runnable workload) {
-    shards.forEach(shard -> shard.server.setWarmingUp(true));
+    shards.forEach(shard -> shard.server.setRunningWarmup(true));
     try {
       // The shards share the compiled code.
       shards.getFirst().server.warmUp();
       workload.run();
     } finally {
-      shards.forEach(shard -> shard.server.setWarmingUp(false));
+      shards.forEach(shard -> shard.server.setRunningWarmup(false));
     }
   }
 
@@ -155,6 +161,11 @@ public final class ShardedRegionServer implements Service {
   @Override
   public Optional<String> findUnreadyReason() {
     return shards.stream().flatMap(shard -> shard.getStatus().unreadyReason().stream()).findFirst();
+  }
+
+  @Override
+  public boolean isWarmingUp() {
+    return shards.stream().anyMatch(shard -> shard.getStatus().isWarmingUp());
   }
 
   @Override

@@ -12,6 +12,7 @@ import io.regionstore.master.membership.ServerMonitor;
 import io.regionstore.master.membership.ServerSession;
 import io.regionstore.master.membership.ServerWeight;
 import io.regionstore.master.membership.SlowServerDetector;
+import io.regionstore.master.membership.SlowStart;
 import io.regionstore.master.store.MetadataState;
 import io.regionstore.master.term.MasterSettings;
 import io.regionstore.master.term.MasterTerm;
@@ -64,6 +65,7 @@ public final class Balancer {
   }
 
   public void start() {
+    monitor.addReportListener(new SlowStart(state, monitor)::handleReport);
     term.runPeriodically(DRAIN_INTERVAL, this::drainServers);
     term.runPeriodically(BALANCE_INTERVAL, regionCooldowns::removeExpired);
     term.runPeriodically(BALANCE_INTERVAL, this::balanceServers);

@@ -8,13 +8,17 @@ import java.util.List;
 import java.util.PriorityQueue;
 
 /**
- * Deals regions out to a set of servers, each to the server that then owns the fewest. Ties go to
- * the lower shard index, which spreads a few regions over all processes.
+ * Deals regions out to a set of servers, each to the server that then owns the fewest for its
+ * {@link ServerWeight}. Ties go to the lower shard index, which spreads a few regions over all
+ * processes.
  */
 public final class Placement {
+  /** Lets servers without weight share the regions if there are no others. */
+  private static final double MIN_WEIGHT = 0.001;
+
   private final PriorityQueue<Candidate> candidates =
       new PriorityQueue<>(
-          Comparator.comparingInt(Candidate::regionCount)
+          Comparator.comparingDouble(Candidate::computeWeightedCount)
               .thenComparingInt(Candidate::shardIndex)
               .thenComparingLong(Candidate::serverId));
 
@@ -28,6 +32,7 @@ public final class Placement {
                 new Candidate(
                     server.getId(),
                     server.address.shardIndex(),
+                    Math.max(MIN_WEIGHT, server.weight.getValue()),
                     state.getOwnedRegions(server.getId()).size()))
         .forEach(candidates::add);
   }
@@ -41,9 +46,16 @@ public final class Placement {
 
   public long chooseServerId() {
     Candidate chosen = candidates.remove();
-    candidates.add(new Candidate(chosen.serverId(), chosen.shardIndex(), chosen.regionCount() + 1));
+    candidates.add(
+        new Candidate(
+            chosen.serverId(), chosen.shardIndex(), chosen.weight(), chosen.regionCount() + 1));
     return chosen.serverId();
   }
 
-  private record Candidate(long serverId, int shardIndex, int regionCount) {}
+  private record Candidate(long serverId, int shardIndex, double weight, int regionCount) {
+    /** Includes the region that is to be placed. */
+    double computeWeightedCount() {
+      return (regionCount + 1) / weight;
+    }
+  }
 }

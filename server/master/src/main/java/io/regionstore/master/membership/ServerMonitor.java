@@ -573,6 +573,7 @@ public final class ServerMonitor {
                     .setServerCount(sessionsById.size())
                     .setTotalBytes(totalMemtableBytes)
                     .setOwnBytes(session.memtableBytes))
+            .setIsInSlowStart(session.weight.startPhase != SlowStart.Phase.READY)
             .setIsReportRequested(isReportRequested);
     // A server that has a map serves requests, so the first map goes with the cluster time.
     if (canSendTime(session)) {

@@ -36,6 +36,8 @@ public final class ServerWeight {
    */
   private final Deque<Double> recentValues = new ArrayDeque<>();
 
+  SlowStart.Phase startPhase = SlowStart.Phase.UNREPORTED;
+
   private double value = 1;
   private int slowScore;
   private boolean isOutlier;
@@ -65,6 +67,11 @@ public final class ServerWeight {
   /** Returns how much weight the server lacks for having been slow, as opposed to being new. */
   double getLostWeight() {
     return isDemoted ? 1 - value : 0;
+  }
+
+  /** Returns how much weight the server lacks for being new. */
+  double getMissingStartWeight() {
+    return isDemoted ? 0 : 1 - value;
   }
 
   /** Returns whether the server must shed the load that exceeds its weight. */

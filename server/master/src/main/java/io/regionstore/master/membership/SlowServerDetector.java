@@ -27,12 +27,6 @@ public final class SlowServerDetector {
   /** Must be called once per second. */
   public void updateWeights(Set<Long> movingServerIds) {
     List<ServerSession> servers = monitor.listJoinedServers();
-    // An idle cluster needs no slow start, because no request would wait for the cold process.
-    if (median.hasRequests()) {
-      servers.stream()
-          .filter(this::needsSlowStart)
-          .forEach(server -> server.weight.beginSlowStart());
-    }
     median =
         LatencySample.computeMedian(
             servers.stream().map(server -> server.latency.takeSample()).toList());
@@ -67,12 +61,6 @@ public final class SlowServerDetector {
   /** Returns whether {@code server} has a stall that its load would not cause on a new owner. */
   public boolean isStalledByPauses(ServerSession server) {
     return server.latency.isStalled() && !server.latency.getLastSample().hasHighCpuShare(median);
-  }
-
-  private boolean needsSlowStart(ServerSession server) {
-    return server.isNewProcess
-        && server.latency.getLastSample().equals(LatencySample.EMPTY)
-        && state.getOwnedRegions(server.getId()).isEmpty();
   }
 
   public void reportMetrics(MetricSink sink) {

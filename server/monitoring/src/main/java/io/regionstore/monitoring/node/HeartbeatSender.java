@@ -78,6 +78,7 @@ final class HeartbeatSender {
             .setConfigurationRevision(configuration.getRecord().getRevision())
             .setSequenceNumber(lastHeartbeat.getSequenceNumber())
             .setUnreadyReason(NodeWaits.findUnreadyReason(service).orElse(""))
+            .setIsWarmingUp(service.isWarmingUp())
             .setHasInvalidCertificate(service.hasInvalidCertificate())
             .setHasUnreachableRegions(service.hasUnreachableRegions())
             .addAllAwaitedNodeNames(service.getAwaitedNodeNames())

@@ -12,9 +12,7 @@ import io.regionstore.protocol.NodeSummary;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 
 /**
  * Decides from the heartbeats whether enough other nodes are ready for one to stop. The heartbeat
@@ -24,6 +22,13 @@ import java.util.stream.Collectors;
 final class StopChecker {
   private static final Duration OBSERVATION_PERIOD =
       HeartbeatSender.HEARTBEAT_INTERVAL.plusMillis(500);
+
+  private record Observation(Liveness earlier, Liveness later) {
+    boolean isReady(String name) {
+      return later.isReady(name)
+          && getSequenceNumber(later, name) > getSequenceNumber(earlier, name);
+    }
+  }
 
   private final ProcessContext context;
   private final NodeQueries queries;
@@ -35,29 +40,21 @@ final class StopChecker {
 
   /** Fails with {@code NOT_FOUND} if no node has the name {@code nodeName}. */
   CompletableFuture<NodeStopCheck> checkStop(String nodeName) {
-    return observeReadyNames()
+    return observeNodes()
         .thenCompose(
-            readyNames ->
+            observation ->
                 queries
                     .listNodes()
-                    .thenApply(nodes -> evaluateStop(nodeName, nodes.getNodesList(), readyNames)));
+                    .thenApply(nodes -> evaluateStop(nodeName, nodes.getNodesList(), observation)));
   }
 
-  private CompletableFuture<Set<String>> observeReadyNames() {
+  private CompletableFuture<Observation> observeNodes() {
     return Liveness.fetchFromCoordinators(context)
         .thenCompose(
             earlier ->
                 Futures.sleep(context.environment().getEventLoop(), OBSERVATION_PERIOD)
                     .thenCompose(_ -> Liveness.fetchFromCoordinators(context))
-                    .thenApply(
-                        later ->
-                            later.heartbeatsByName().keySet().stream()
-                                .filter(later::isReady)
-                                .filter(
-                                    name ->
-                                        getSequenceNumber(later, name)
-                                            > getSequenceNumber(earlier, name))
-                                .collect(Collectors.toSet())));
+                    .thenApply(later -> new Observation(earlier, later)));
   }
 
   private static long getSequenceNumber(Liveness liveness, String nodeName) {
@@ -68,7 +65,7 @@ final class StopChecker {
   }
 
   private NodeStopCheck evaluateStop(
-      String nodeName, List<NodeSummary> nodes, Set<String> readyNames) {
+      String nodeName, List<NodeSummary> nodes, Observation observation) {
     NodeSummary target =
         nodes.stream()
             .filter(node -> node.getIdentity().getName().equals(nodeName))
@@ -78,6 +75,9 @@ final class StopChecker {
     if (target.getState() == NodeSummary.State.DOWN) {
       return check.build();
     }
+    observation.later.heartbeatsByName().entrySet().stream()
+        .filter(entry -> entry.getValue().getIsWarmingUp() && !entry.getKey().equals(nodeName))
+        .forEach(entry -> check.addReasons(entry.getKey() + " is warming up"));
     for (NodeRole role : NodeRole.values()) {
       List<String> otherNames =
           nodes.stream()
@@ -86,7 +86,7 @@ final class StopChecker {
               .map(NodeIdentity::getName)
               .toList();
       List<String> unreadyNames =
-          otherNames.stream().filter(name -> !readyNames.contains(name)).toList();
+          otherNames.stream().filter(name -> !observation.isReady(name)).toList();
       int readyCount = otherNames.size() - unreadyNames.size();
       int requiredCount =
           computeRequiredCount(role, target.getIdentity().getRole(), otherNames.size());

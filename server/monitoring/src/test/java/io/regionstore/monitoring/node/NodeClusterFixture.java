@@ -93,6 +93,7 @@ abstract class NodeClusterFixture {
   RegionStoreClient client;
   AsyncAdmin admin;
   private Transport clientTransport;
+  boolean areIdleServicesWarmingUp;
   private boolean hasQuorum = true;
 
   @BeforeEach
@@ -274,6 +275,11 @@ abstract class NodeClusterFixture {
 
   /** Represents a role that cannot run in a simulation. */
   final class IdleService implements Service {
+    @Override
+    public boolean isWarmingUp() {
+      return areIdleServicesWarmingUp;
+    }
+
     @Override
     public Optional<String> findUnreadyReason() {
       return hasQuorum ? Optional.empty() : Optional.of("it is in no quorum");

@@ -49,6 +49,14 @@ class StopCheckerTest extends NodeClusterFixture {
   }
 
   @Test
+  void refusesStopWhileAnotherNodeIsWarmingUp() {
+    areIdleServicesWarmingUp = true;
+
+    assertThat(listReasons("coordinator-1"))
+        .containsExactlyInAnyOrder("coordinator-2 is warming up", "coordinator-3 is warming up");
+  }
+
+  @Test
   void rejectsUnknownName() {
     assertThat(simulation.awaitFailure(checkStop("nobody"), Duration.ofMinutes(1)).getCode())
         .isEqualTo(ErrorCode.NOT_FOUND);

@@ -75,6 +75,10 @@ public final class Node {
     return Simulation.getDefaultAddress(name);
   }
 
+  public Service getService() {
+    return service;
+  }
+
   public SimulatedProcess getProcess() {
     return process;
   }

@@ -339,6 +339,32 @@ class BalancerTest {
   }
 
   @Test
+  void drainsFewRegionsToNewProcess() {
+    startLoad(REGION_COUNT);
+    restartServerUntilJoined();
+
+    Node stopping = servers.getLast();
+    stopping.stopGracefully();
+    simulation.runUntil(() -> !stopping.getProcess().isAlive(), Duration.ofSeconds(2));
+
+    assertThat(stopping.getProcess().isAlive()).isFalse();
+    assertThat(countRegions()).isLessThanOrEqualTo(4);
+  }
+
+  @Test
+  void newProcessIsReadyOnceItHasMostOfItsRegions() {
+    startLoad(REGION_COUNT);
+    restartServerUntilJoined();
+    assertThat(server.getService().findUnreadyReason()).get().asString().contains("warming up");
+
+    simulation.runUntil(
+        () -> server.getService().findUnreadyReason().isEmpty(), Duration.ofSeconds(25));
+
+    assertThat(server.getService().isWarmingUp()).isFalse();
+    assertThat(countRegions()).isGreaterThan(20);
+  }
+
+  @Test
   void handsOverManyRegionsInFewBatchesDuringSplits() {
     startLoad(4_800);
     assertThat(countRegions()).isEqualTo(1_200);
@@ -400,6 +426,14 @@ class BalancerTest {
     return simulation
         .getNetwork()
         .dropMessages(NetworkRule.matchRequests(ClusterMethods.OPEN_REGIONS));
+  }
+
+  private void restartServerUntilJoined() {
+    server.getProcess().kill();
+    runForSeconds(5);
+    server.start();
+    simulation.runUntil(() -> server.getService().isWarmingUp(), Duration.ofSeconds(5));
+    simulation.runFor(Duration.ofMillis(300));
   }
 
   private void assertGradualGrowth() {
