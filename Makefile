@@ -9,15 +9,18 @@ CLUSTER_ARGS ?=
 # Options of bench/hbase/run.
 COMPARE_ARGS ?=
 
-.PHONY: build dist demo test bench compare format docs clean
+.PHONY: build jar dist demo test bench compare format docs clean
 
-build:
+build: jar
+	@bin/regionstore cluster record-aot-cache
+
+jar:
 	@scripts/build-distribution
 
 dist:
 	@scripts/build-tarball
 
-demo:
+demo: build
 	@bin/regionstore demo $(CLUSTER_ARGS)
 
 test:
@@ -34,7 +37,7 @@ compare: build
 format:
 	@scripts/maven --quiet spotless:apply
 
-docs: build
+docs: jar
 	bin/regionstore settings >docs/configuration.md
 
 clean:

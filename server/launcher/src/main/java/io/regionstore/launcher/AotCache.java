@@ -1,138 +1,135 @@
 package io.regionstore.launcher;
 
-import java.io.File;
+import static java.util.Objects.requireNonNull;
+
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
-import java.util.zip.CheckedOutputStream;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
- * The JVM's ahead-of-time cache for lean region servers. It holds their linked classes, and names
- * the methods to compile at the start. See journal/lean-servers.md.
+ * The JVM's ahead-of-time cache: for each role, a file with its linked classes and the profiles of
+ * its hot methods. See journal/warm-starts.md.
+ *
+ * @param directory exists only when it is complete. Its siblings belong to other jars or JDKs
  */
-public final class AotCache {
-  private static final Duration JVM_TIMEOUT = Duration.ofMinutes(2);
+public record AotCache(Path directory) {
+  /** {@code bin/regionstore} sets it to a path with the checksum of the jar and the JDK. */
+  private static final String DIRECTORY_PROPERTY = "regionstore.aot-directory";
 
-  private final Path directory;
-  private final Path logFile;
-  private final List<Path> classPath;
+  private static final String INSTALLED_PROPERTY = "regionstore.installed";
+  private static final String OUTPUT_FILE_NAME = "output.aot";
+  private static final Duration EXIT_TIMEOUT = Duration.ofMinutes(5);
 
-  public AotCache(Path directory) {
-    this(
-        directory,
-        Pattern.compile(File.pathSeparator)
-            .splitAsStream(LocalProcess.getAbsoluteClassPath())
-            .map(Path::of)
-            .toList());
+  /** The optimizing compiler takes a method after 5,000 to 15,000 calls. */
+  private static final int TRAINING_STEP_COUNT = 600;
+
+  /** Returns the cache of this program, which may not be recorded. Empty if it runs from no jar. */
+  public static Optional<AotCache> findCache() {
+    return Optional.ofNullable(System.getProperty(DIRECTORY_PROPERTY))
+        .map(path -> new AotCache(Path.of(path)));
   }
 
-  AotCache(Path directory, List<Path> classPath) {
-    this.directory = directory.toAbsolutePath();
-    this.logFile = this.directory.resolve("aot-training.log");
-    this.classPath = classPath;
+  /** Returns whether this program runs from a tarball. A checkout's jar changes too often. */
+  public static boolean isRecordedAtFirstStart() {
+    return Boolean.getBoolean(INSTALLED_PROPERTY);
   }
 
-  /**
-   * Records the cache unless one exists for this JDK and jar, and deletes the others. Calls for one
-   * directory must not overlap. The servers run without a cache if it cannot be recorded.
-   *
-   * @return whether the cache exists
-   */
-  public boolean recordIfStale() throws IOException {
-    Path cacheFile = computeCacheFile();
-    if (cacheFile == null) {
-      return false;
+  /** Records this program's cache. Servers also run without it, so a failure is only reported. */
+  public static void prepareCache(Consumer<String> progressListener) {
+    try {
+      Optional<AotCache> cache = findCache();
+      if (cache.isPresent()) {
+        cache.get().recordIfAbsent(progressListener);
+      }
+    } catch (IOException | RuntimeException failure) {
+      progressListener.accept("warning: no ahead-of-time cache: " + Futures.unwrap(failure));
     }
-    Files.createDirectories(directory);
-    try (var files = Files.newDirectoryStream(directory, "region-server*.aot")) {
-      for (Path file : files) {
-        if (!file.equals(cacheFile)) {
-          Files.delete(file);
+  }
+
+  private boolean isRecorded() {
+    return Files.isDirectory(directory);
+  }
+
+  /** Records the cache unless it exists, and deletes the others. Concurrent programs take turns. */
+  public void recordIfAbsent(Consumer<String> progressListener) throws IOException {
+    if (isRecorded()) {
+      return;
+    }
+    Path parent = Files.createDirectories(requireNonNull(directory.getParent()));
+    try (var lock =
+        FileChannel.open(
+            parent.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      lock.lock();
+      if (isRecorded()) {
+        return;
+      }
+      progressListener.accept("Recording the ahead-of-time cache, once for this jar and JDK...");
+      Path trainingDirectory = parent.resolve("training");
+      // An interrupted training can have left its cluster running.
+      LocalCluster.openOrCreate(trainingDirectory).destroy();
+      try (var staleDirectories = Files.newDirectoryStream(parent, Files::isDirectory)) {
+        for (Path staleDirectory : staleDirectories) {
+          Directories.deleteRecursively(staleDirectory);
         }
       }
-    }
-    return Files.exists(cacheFile) || runTraining(cacheFile);
-  }
-
-  List<String> getJvmOptions() throws IOException {
-    Path cacheFile = computeCacheFile();
-    return cacheFile != null && Files.exists(cacheFile)
-        ? List.of("-XX:AOTCache=" + cacheFile)
-        : List.of();
-  }
-
-  /**
-   * Names the cache by the content of the jars, because JDK 25.0.3 would run the cached classes of
-   * a jar that has been replaced. Returns null if the class path has a directory, which the JVM
-   * cannot cache.
-   */
-  @Nullable Path computeCacheFile() throws IOException {
-    if (!classPath.stream().allMatch(Files::isRegularFile)) {
-      return null;
-    }
-    long sizeBytes = 0;
-    try (var output = new CheckedOutputStream(OutputStream.nullOutputStream(), new CRC32C())) {
-      output.write(
-          (Runtime.version() + LocalProcess.getJavaExecutable() + classPath)
-              .getBytes(StandardCharsets.UTF_8));
-      for (Path jar : classPath) {
-        sizeBytes += Files.copy(jar, output);
-      }
-      return directory.resolve(
-          "region-server-%x-%08x.aot".formatted(sizeBytes, output.getChecksum().getValue()));
+      recordFiles(LocalCluster.openOrCreate(trainingDirectory));
     }
   }
 
-  private boolean runTraining(Path cacheFile) throws IOException {
-    Path trainingDirectory = directory.resolve("aot-training");
-    // An interrupted training can have left its cluster running.
-    LocalCluster.openOrCreate(trainingDirectory).destroy();
-    LocalCluster trainingCluster = LocalCluster.openOrCreate(trainingDirectory);
-    Path outputFile = trainingDirectory.resolve("output.aot");
+  List<String> getJvmOptions(Role role) {
+    return isRecorded() ? List.of("-XX:AOTCache=" + directory.resolve(role + ".aot")) : List.of();
+  }
+
+  private void recordFiles(LocalCluster cluster) throws IOException {
+    // The processes of a local cluster outlive this JVM.
+    var shutdownHook =
+        new Thread(
+            () -> ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly));
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
     try {
-      if (!runJvm(
-              JVM_TIMEOUT,
-              "-XX:AOTCacheOutput=" + outputFile,
-              AotTraining.class.getName(),
-              trainingDirectory.toString())
-          || !Files.exists(outputFile)) {
-        return false;
+      List<ProcessStatus> processes =
+          new AotTraining(cluster, TRAINING_STEP_COUNT)
+              .runTraining(List.of("-XX:AOTCacheOutput=" + OUTPUT_FILE_NAME));
+      for (ProcessStatus process : processes) {
+        cluster.signalProcess(process.name(), Signal.TERM); // The JVM writes the file at its exit.
       }
-      // The JVM does not verify the content, so a power loss must not leave a partial file.
-      try (var channel = FileChannel.open(outputFile)) {
-        channel.force(true);
+      Path outputDirectory = Files.createDirectory(cluster.getDirectory().resolve("output"));
+      for (ProcessStatus process : processes) {
+        Files.move(awaitOutput(cluster, process), outputDirectory.resolve(process.role() + ".aot"));
       }
-      Files.move(outputFile, cacheFile, StandardCopyOption.ATOMIC_MOVE);
-      return true;
+      Files.move(outputDirectory, directory, StandardCopyOption.ATOMIC_MOVE);
     } finally {
-      trainingCluster.destroy();
+      cluster.destroy();
+      Runtime.getRuntime().removeShutdownHook(shutdownHook);
     }
   }
 
-  /** Runs a JVM with the options of a lean server, and returns whether it succeeded in time. */
-  boolean runJvm(Duration timeout, String... arguments) throws IOException {
-    var command = new ArrayList<>(List.of(LocalProcess.getJavaExecutable()));
-    command.addAll(JvmOptionFile.COMMON.readOptions());
-    command.addAll(JvmOptionFile.LEAN.readOptions());
-    command.addAll(List.of("-Xmx1g", "-cp", LocalProcess.getAbsoluteClassPath()));
-    command.addAll(List.of(arguments));
-    Process jvm =
-        new ProcessBuilder(command)
-            .redirectOutput(logFile.toFile())
-            .redirectErrorStream(true)
-            .start();
-    jvm.onExit().completeOnTimeout(jvm, timeout.toSeconds(), TimeUnit.SECONDS).join();
-    return jvm.destroyForcibly().onExit().join().exitValue() == 0;
+  private static Path awaitOutput(LocalCluster cluster, ProcessStatus process) throws IOException {
+    Path outputFile = cluster.getDirectory().resolve(process.name(), OUTPUT_FILE_NAME);
+    if (!Polling.waitUntil(
+        EXIT_TIMEOUT, () -> !cluster.getProcessStatus(process.name()).isRunning())) {
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE,
+          "%s has not written its ahead-of-time cache after %d s"
+              .formatted(process.name(), EXIT_TIMEOUT.toSeconds()));
+    }
+    if (!Files.exists(outputFile)) {
+      throw new StoreException(ErrorCode.UNAVAILABLE, cluster.describeExit(process.name()));
+    }
+    // The JVM does not verify the content, so a power loss must not leave a partial file.
+    try (var channel = FileChannel.open(outputFile)) {
+      channel.force(true);
+    }
+    return outputFile;
   }
 }

@@ -1,134 +1,116 @@
 package io.regionstore.launcher;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.regionstore.launcher.WarmupCluster.FAMILY;
+import static io.regionstore.launcher.WarmupCluster.TABLE;
 
-import io.regionstore.client.Admin;
-import io.regionstore.client.RegionInfo;
+import io.regionstore.client.AsyncAdmin;
 import io.regionstore.client.RegionStoreClient;
-import io.regionstore.client.RegionStoreException;
-import io.regionstore.client.Retention;
-import io.regionstore.client.RowMutation;
-import io.regionstore.client.Scan;
-import io.regionstore.client.Table;
-import io.regionstore.client.TableDefinition;
 import io.regionstore.region.core.RegionSettings;
 import io.regionstore.rpc.LocalPorts;
+import io.regionstore.runtime.Futures;
 import io.regionstore.storage.StorageSettings;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.stream.IntStream;
-import org.slf4j.LoggerFactory;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
- * The program from which the JVM records an {@link AotCache}. This JVM replaces one region server
- * of a temporary cluster, and serves requests, splits, moves, a recovery and a compaction.
+ * The run from which the JVMs of a temporary cluster record an {@link AotCache}: requests, splits,
+ * moves and compactions, the loss of one process of each role, and the return of those processes.
  */
-public final class AotTraining {
-  private static final String TRAINED_SERVER = "region-server-1";
-  private static final String OTHER_SERVER = "region-server-2";
-  private static final String TABLE = "training";
-  private static final String FAMILY = "family";
-  private static final int SERIES_COUNT = 24;
-  private static final int VALUE_BYTES = 400;
-  private static final Duration REGISTRATION_TIMEOUT = Duration.ofSeconds(30);
+final class AotTraining {
+  private static final String TRAINED_REGION_SERVER = "region-server-1";
+  private static final String LOST_REGION_SERVER = "region-server-2";
+  private static final String LOST_FILE_SERVER = "file-server-3";
 
-  private final Admin admin;
-  private final Table table;
-  private int rowCount;
+  /** On busy CPUs, a failover can take longer than the default timeout. */
+  private static final Duration OPERATION_TIMEOUT = Duration.ofMinutes(2);
 
-  private AotTraining(RegionStoreClient client) {
-    admin = client.getAdmin();
-    table = client.getTable(TABLE);
+  private final LocalCluster cluster;
+  private final int stepCount;
+  private int moveCount;
+
+  /** {@code stepCount} is the length of each of the three phases of the workload. */
+  AotTraining(LocalCluster cluster, int stepCount) {
+    this.cluster = cluster;
+    this.stepCount = stepCount;
   }
 
-  /** Takes the directory of the cluster, which the caller deletes. */
-  public static void main(String[] arguments) throws IOException {
-    // The server's threads would keep this JVM running after a failure.
-    Thread.setDefaultUncaughtExceptionHandler(
-        (_, failure) -> {
-          LoggerFactory.getLogger(AotTraining.class).error("the training failed", failure);
-          System.exit(1);
-        });
-    LocalCluster cluster = LocalCluster.openOrCreate(Path.of(arguments[0]));
-    Runtime.getRuntime()
-        .addShutdownHook(
-            new Thread(
-                () -> ProcessHandle.current().children().forEach(ProcessHandle::destroyForcibly)));
+  /** Starts the cluster, and returns one process of each role that has run throughout. */
+  List<ProcessStatus> runTraining(List<String> jvmOptions) throws IOException {
     cluster.start(
         new ClusterOptions()
             .setBasePort(LocalPorts.reserveBlock())
             .setRegionServerCount(2)
             .setFileServerCount(3)
+            .addGateway()
+            .setJvmOptions(jvmOptions)
+            // The profiles would otherwise include the simulated network and disks.
             .putSetting(ServerSettings.WARMUP_ENABLED.key(), "false")
-            .putSetting(ServerSettings.STOP_TIMEOUT.key(), "1ms")
-            .putSetting(RegionSettings.MEMTABLE_MEMORY.key(), "64MiB")
+            .putSetting(ServerSettings.STOP_TIMEOUT.key(), "1s")
+            .putSetting(RegionSettings.MEMTABLE_MEMORY.key(), "128MiB")
             .putSetting(StorageSettings.BLOCK_CACHE_SIZE.key(), "32MiB"));
-    cluster.signalProcess(TRAINED_SERVER, Signal.KILL);
-    Path configurationFile =
-        cluster.getDirectory().resolve(TRAINED_SERVER, LocalProcess.CONFIGURATION_FILE_NAME);
-    ServerProcess.startRole(
-        ServerConfiguration.load(Role.REGION_SERVER, configurationFile), ProcessHooks.NONE);
-    try (var client = RegionStoreClient.connect(cluster.createClientOptions())) {
-      new AotTraining(client).runWorkload(cluster);
-    }
-    System.exit(0);
-  }
+    try (var client =
+        RegionStoreClient.connect(
+            cluster.createClientOptions().withOperationTimeout(OPERATION_TIMEOUT))) {
+      AsyncAdmin admin = client.getAsyncAdmin();
+      var workload =
+          new SampleWorkload(admin, client.getAsyncTable(TABLE), CompletableFuture::join, 1);
+      workload.createTable(/* hasSeriesIndex= */ true);
+      workload.runSteps(stepCount, () -> moveNextRegion(admin));
 
-  private void runWorkload(LocalCluster cluster) throws IOException {
-    admin.createTable(
-        TableDefinition.create(TABLE)
-            .withFamily(FAMILY, Retention.keepFor(Duration.ofDays(1)))
-            .withSeriesPrefixLength(formatPrefix(0).length()));
-    for (int series = 0; series < SERIES_COUNT; series++) {
-      sendRequests(series);
-      admin.splitRegion(TABLE, formatPrefix(series).getBytes(UTF_8));
-    }
-    Polling.waitUntil(
-        REGISTRATION_TIMEOUT, () -> admin.getClusterStatus().regionServers().size() == 2);
-    for (RegionInfo region : admin.listRegions(TABLE)) {
-      moveRegion(region, TRAINED_SERVER);
-    }
-    for (RegionInfo region : admin.listRegions(TABLE)) {
-      IntStream.range(0, SERIES_COUNT).forEach(this::sendRequests);
-      moveRegion(region, OTHER_SERVER);
-    }
-    cluster.signalProcess(OTHER_SERVER, Signal.KILL);
-    IntStream.range(0, SERIES_COUNT).forEach(this::sendRequests);
-    admin.compactTable(TABLE);
-  }
-
-  /** On busy CPUs the target can be declared dead, and is absent until it has registered again. */
-  private void moveRegion(RegionInfo region, String serverName) {
-    long deadlineNanos = System.nanoTime() + REGISTRATION_TIMEOUT.toNanos();
-    while (true) {
-      try {
-        admin.moveRegion(region.id(), serverName);
-        return;
-      } catch (RegionStoreException exception) {
-        if (!Polling.sleepBeforeNextPoll(deadlineNanos)) {
-          throw exception;
-        }
+      List<String> lostNames = selectLostNames(client.getAdmin().getClusterStatus().masterName());
+      workload.sendRequests(stepCount / 4); // The successor replays these rows.
+      for (String name : lostNames) {
+        cluster.signalProcess(name, Signal.KILL);
       }
+      workload.runSteps(stepCount, Futures::completedVoid);
+      for (String name : List.of(LOST_FILE_SERVER, LOST_REGION_SERVER)) {
+        cluster.startProcess(name);
+      }
+      client.getTable(TABLE).increment("counter", FAMILY, "count", 1);
+      workload.runSteps(stepCount, () -> moveNextRegion(admin));
+      return Stream.of(Role.values())
+          .map(role -> selectProcess(role, process -> !lostNames.contains(process.name())))
+          .toList();
     }
   }
 
-  private void sendRequests(int series) {
-    String prefix = formatPrefix(series);
-    table
-        .mutateBatch(
-            IntStream.rangeClosed(0, series % 8)
-                .mapToObj(
-                    _ ->
-                        RowMutation.create(prefix + rowCount++)
-                            .setCell(FAMILY, "q", "x".repeat(VALUE_BYTES)))
-                .toList())
-        .throwIfFailed();
-    table.get(prefix + (rowCount - 1));
-    table.scanToList(Scan.forPrefix(prefix).withReverseOrder().withLimit(1 + series));
+  private List<String> selectLostNames(String activeMasterName) {
+    return List.of(
+        LOST_REGION_SERVER,
+        LOST_FILE_SERVER,
+        activeMasterName,
+        selectProcess(Role.COORDINATOR, _ -> true).name());
   }
 
-  private static String formatPrefix(int series) {
-    return "series-" + (char) ('a' + series);
+  /** Prefers the leader among coordinators. */
+  private ProcessStatus selectProcess(Role role, Predicate<ProcessStatus> condition) {
+    return cluster.listProcesses().stream()
+        .filter(process -> process.role() == role && condition.test(process))
+        .max(
+            Comparator.comparing(
+                process ->
+                    role == Role.COORDINATOR && ProcessQueries.isLeadingCoordinator(process)))
+        .orElseThrow();
+  }
+
+  /** Ignores a failure, since the target may be starting, or have been declared dead. */
+  private CompletableFuture<Void> moveNextRegion(AsyncAdmin admin) {
+    int moveIndex = moveCount++;
+    return Futures.awaitEnd(
+        admin
+            .listRegions(TABLE)
+            .thenApply(regions -> regions.get(moveIndex % regions.size()))
+            .thenCompose(
+                region ->
+                    admin.moveRegion(
+                        region.id(),
+                        region.serverName().equals(TRAINED_REGION_SERVER)
+                            ? LOST_REGION_SERVER
+                            : TRAINED_REGION_SERVER)));
   }
 }

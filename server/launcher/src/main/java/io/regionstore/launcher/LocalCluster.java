@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.LoggerFactory;
 
 /**
  * A whole cluster on this machine, with each process in a subdirectory of one directory. The
@@ -212,7 +213,7 @@ public final class LocalCluster {
       throws IOException {
     ResourcePlan plan = ResourcePlan.createForMachine(definition);
     if (plan.isLean(Role.REGION_SERVER)) {
-      new AotCache(directory).recordIfStale();
+      AotCache.prepareCache(LoggerFactory.getLogger(LocalCluster.class)::info);
     }
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     Credential credential =

@@ -76,7 +76,6 @@ final class LocalProcess {
   private final ProcessDefinition definition;
   private final Path directory;
   private final Path credentialDirectory;
-  private final AotCache aotCache;
   private final String marker;
   private volatile @Nullable Launch lastLaunch;
 
@@ -84,7 +83,6 @@ final class LocalProcess {
     this.definition = definition;
     this.directory = clusterDirectory.resolve(definition.getName());
     this.credentialDirectory = new LocalCredentials(clusterDirectory).getServerDirectory();
-    this.aotCache = new AotCache(clusterDirectory);
     this.marker =
         "-D%s=%s/%s"
             .formatted(
@@ -154,9 +152,7 @@ final class LocalProcess {
     command.add(marker);
     command.add("-Djava.io.tmpdir=" + temporaryDirectory);
     command.addAll(plan.getJvmOptions(definition.role(), settings));
-    if (plan.isLean(definition.role())) {
-      command.addAll(aotCache.getJvmOptions());
-    }
+    AotCache.findCache().ifPresent(cache -> command.addAll(cache.getJvmOptions(definition.role())));
     command.addAll(cluster.jvmOptions());
     command.addAll(extraJvmOptions);
     command.addAll(List.of("-cp", getAbsoluteClassPath(), cluster.mainClass()));

@@ -50,7 +50,7 @@ record ProcessWarmup(
       // Real requests of any kind need the compiler and the CPU time more.
       IntStream.range(0, REQUEST_ROUND_COUNT)
           .takeWhile(_ -> !regionServer.hasServedLoad())
-          .forEach(RequestWarmup::runRound);
+          .forEach(SampleWorkload::runSimulatedRound);
     }
   }
 

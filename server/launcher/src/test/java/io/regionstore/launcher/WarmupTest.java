@@ -38,7 +38,7 @@ class WarmupTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 3})
   void readsItsRowsWithAndWithoutSeriesIndex(int roundIndex) {
-    assertThat(RequestWarmup.runRound(roundIndex)).isGreaterThan(10_000);
+    assertThat(SampleWorkload.runSimulatedRound(roundIndex)).isGreaterThan(10_000);
   }
 
   private static final class StartingService implements Service {

@@ -9,6 +9,8 @@ import io.regionstore.launcher.ProcessStatus;
 import io.regionstore.launcher.RollingRestart;
 import io.regionstore.options.ParsingConverter;
 import io.regionstore.rpc.Address;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -46,6 +48,12 @@ final class ClusterCommands {
         paramLabel = "DIRECTORY",
         description = "Holds the cluster's data, settings and logs. Default: ./regionstore-data.")
     Path directory = Path.of("regionstore-data");
+
+    void prepareAotCache() {
+      if (AotCache.isRecordedAtFirstStart()) {
+        AotCache.prepareCache(output::printProgress);
+      }
+    }
   }
 
   @Command(
@@ -61,8 +69,9 @@ final class ClusterCommands {
 
     @Override
     public Integer call() throws IOException {
-      long startNanos = System.nanoTime();
       LocalCluster cluster = LocalCluster.openOrCreate(directory);
+      prepareAotCache();
+      long startNanos = System.nanoTime();
       int launchedCount = cluster.start(clusterArguments.applyTo(new ClusterOptions()));
       int runningCount = cluster.listProcesses().size() - launchedCount;
       output.printProgress(
@@ -100,12 +109,20 @@ final class ClusterCommands {
 
   @Command(
       name = "record-aot-cache",
-      description = "Record the ahead-of-time cache of lean region servers, unless it is current.",
-      footer = "  regionstore cluster record-aot-cache --directory /srv/regionstore")
+      description =
+          "Record the JVM's ahead-of-time cache for all roles, unless it is current. Servers start"
+              + " and warm up faster with it. It belongs to this installation, and not to a cluster.",
+      footer = "  regionstore cluster record-aot-cache")
   static final class RecordAotCache extends DirectoryCommand {
     @Override
     public Integer call() throws IOException {
-      return new AotCache(directory).recordIfStale() ? ExitCode.OK : ExitCode.SOFTWARE;
+      AotCache.findCache()
+          .orElseThrow(
+              () ->
+                  new StoreException(
+                      ErrorCode.INVALID_ARGUMENT, "run this command through bin/regionstore"))
+          .recordIfAbsent(output::printProgress);
+      return ExitCode.OK;
     }
   }
 
@@ -155,9 +172,10 @@ final class ClusterCommands {
 
     @Override
     public Integer call() throws IOException {
+      LocalCluster cluster = LocalCluster.open(directory);
+      prepareAotCache();
       long startNanos = System.nanoTime();
-      new RollingRestart(LocalCluster.open(directory), stepTimeout, output::printProgress)
-          .restartProcesses();
+      new RollingRestart(cluster, stepTimeout, output::printProgress).restartProcesses();
       output.printProgress(
           "Restarted every process in %d s."
               .formatted(TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos)));

@@ -3,6 +3,8 @@ package io.regionstore.launcher;
 import static io.regionstore.launcher.WarmupCluster.FAMILY;
 import static io.regionstore.launcher.WarmupCluster.TABLE;
 
+import io.regionstore.client.AsyncAdmin;
+import io.regionstore.client.AsyncTable;
 import io.regionstore.client.BatchResult;
 import io.regionstore.client.Retention;
 import io.regionstore.client.Row;
@@ -17,16 +19,19 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Sends writes, gets and scans through the region servers of a {@link WarmupCluster}, beside
- * flushes, compactions, splits and moves. The JIT then compiles the code that reads and writes
- * share for both, and need not discard it when one of them first arrives. See journal/warm-up.md.
+ * Sends writes, gets and scans to a new table, beside flushes, compactions, splits and moves. The
+ * JIT then compiles the code that reads and writes share for both, and need not discard it when one
+ * of them first arrives. See journal/warm-up.md.
  */
-final class RequestWarmup {
-  private static final int STEP_COUNT = 100;
+final class SampleWorkload {
+  private static final int SIMULATED_STEP_COUNT = 100;
   private static final int STEPS_PER_SPLIT = 25;
   private static final int MAX_BATCHES_PER_STEP = 8;
   private static final int MAX_ROWS_PER_BATCH = 48;
@@ -35,57 +40,77 @@ final class RequestWarmup {
   private static final int SERIES_COUNT = 512;
   private static final int MAX_VALUE_BYTES = 512;
 
-  private final WarmupCluster cluster = new WarmupCluster();
+  private final AsyncAdmin admin;
+  private final AsyncTable table;
+  private final Consumer<CompletableFuture<?>> waiter;
   private final SplittableRandom random;
   private final int[] rowCountsBySeries = new int[SERIES_COUNT];
-  private long readRowCount;
+  private final LongAdder readRowCount = new LongAdder();
 
-  private RequestWarmup(long seed) {
+  /** {@code waiter} returns once its future has completed, or throws its failure. */
+  SampleWorkload(
+      AsyncAdmin admin, AsyncTable table, Consumer<CompletableFuture<?>> waiter, long seed) {
+    this.admin = admin;
+    this.table = table;
+    this.waiter = waiter;
     random = new SplittableRandom(seed);
   }
 
-  /** Runs on the calling thread in a new cluster, and returns the number of rows that were read. */
-  static long runRound(int roundIndex) {
-    return new RequestWarmup(roundIndex).runSteps(/* hasSeriesIndex= */ roundIndex % 4 != 3);
+  /** Runs in a new {@link WarmupCluster}, and returns the number of rows that were read. */
+  static long runSimulatedRound(int roundIndex) {
+    var cluster = new WarmupCluster();
+    var workload = new SampleWorkload(cluster.admin, cluster.table, cluster::await, roundIndex);
+    workload.createTable(/* hasSeriesIndex= */ roundIndex % 4 != 3);
+    return workload.runSteps(SIMULATED_STEP_COUNT, cluster::moveFirstRegion);
   }
 
-  private long runSteps(boolean hasSeriesIndex) {
+  void createTable(boolean hasSeriesIndex) {
     Retention retention =
         Retention.expireOnAny(Retention.keepVersions(1), Retention.keepFor(Duration.ofDays(1)));
     TableDefinition definition = TableDefinition.create(TABLE).withFamily(FAMILY, retention);
-    cluster.await(
-        cluster.admin.createTable(
+    waiter.accept(
+        admin.createTable(
             hasSeriesIndex ? definition.withSeriesPrefixLength(Long.BYTES) : definition,
             IntStream.range(1, REGION_COUNT)
                 .mapToObj(index -> createPrefix(index * SERIES_COUNT / REGION_COUNT))
                 .toList()));
+  }
+
+  /** Returns the number of rows that have been read so far. */
+  long runSteps(int stepCount, Supplier<CompletableFuture<?>> regionMover) {
     CompletableFuture<?> transition = Futures.completedVoid();
-    for (int step = 1; step <= STEP_COUNT; step++) {
+    for (int step = 1; step <= stepCount; step++) {
       if (step % STEPS_PER_SPLIT == STEPS_PER_SPLIT / 2) {
         byte[] splitKey = createPrefix(random.nextInt(SERIES_COUNT));
         transition =
             transition
-                .thenCompose(_ -> cluster.admin.splitRegion(TABLE, splitKey))
-                .thenCompose(_ -> cluster.moveFirstRegion())
-                .thenCompose(_ -> cluster.admin.flushTable(TABLE));
+                .thenCompose(_ -> admin.splitRegion(TABLE, splitKey))
+                .thenCompose(_ -> regionMover.get())
+                .thenCompose(_ -> admin.flushTable(TABLE));
       }
+      sendRequests(1);
+    }
+    waiter.accept(transition.thenCompose(_ -> admin.compactTable(TABLE)));
+    return readRowCount.sum();
+  }
+
+  /** As {@link #runSteps}, without splits, moves and flushes. */
+  void sendRequests(int stepCount) {
+    for (int step = 0; step < stepCount; step++) {
       var requests = new ArrayList<CompletableFuture<Void>>();
       for (int count = random.nextInt(MAX_BATCHES_PER_STEP); count >= 0; count--) {
         requests.add(writeBatch());
         for (int index = 0; index < READS_PER_BATCH; index++) {
-          requests.add(readRows().thenAccept(rows -> readRowCount += rows.size()));
+          requests.add(readRows().thenAccept(rows -> readRowCount.add(rows.size())));
         }
       }
-      cluster.await(Futures.awaitAll(requests));
+      waiter.accept(Futures.awaitAll(requests));
     }
-    cluster.await(transition.thenCompose(_ -> cluster.admin.compactTable(TABLE)));
-    return readRowCount;
   }
 
   private CompletableFuture<Void> writeBatch() {
     int rowCount = 1 + random.nextInt(MAX_ROWS_PER_BATCH);
-    return cluster
-        .table
+    return table
         .mutateBatch(Stream.generate(this::createMutation).limit(rowCount).toList())
         .thenAccept(BatchResult::throwIfFailed);
   }
@@ -112,13 +137,12 @@ final class RequestWarmup {
     int maxRowCount = 1 + random.nextInt(32);
     return switch (random.nextInt(8)) {
       case 0, 1 ->
-          cluster
-              .table
+          table
               .getAll(Stream.generate(this::chooseKey).limit(random.nextInt(1, 3)).toList())
               .thenApply(rows -> rows.stream().flatMap(Optional::stream).toList());
-      case 2 -> cluster.table.scanToList(series.withLimit(maxRowCount));
-      case 3, 4 -> cluster.table.scanToList(series.withReverseOrder().withLimit(1));
-      default -> cluster.table.scanToList(series.withReverseOrder().withLimit(maxRowCount));
+      case 2 -> table.scanToList(series.withLimit(maxRowCount));
+      case 3, 4 -> table.scanToList(series.withReverseOrder().withLimit(1));
+      default -> table.scanToList(series.withReverseOrder().withLimit(maxRowCount));
     };
   }
 
