@@ -2,10 +2,12 @@ package io.regionstore.launcher;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,6 +44,13 @@ public record AotCache(Path directory) {
   /** Returns whether this program runs from a tarball. A checkout's jar changes too often. */
   public static boolean isRecordedAtFirstStart() {
     return Boolean.getBoolean(INSTALLED_PROPERTY);
+  }
+
+  /** Returns whether this JVM was given a cache, and has not rejected it. */
+  static boolean isInUse() {
+    var diagnostics = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    return !diagnostics.getVMOption("AOTCache").getValue().isEmpty()
+        && System.getProperty("java.vm.info", "").contains("sharing");
   }
 
   /** Records this program's cache. Servers also run without it, so a failure is only reported. */

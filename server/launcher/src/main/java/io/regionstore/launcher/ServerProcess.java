@@ -145,7 +145,9 @@ public final class ServerProcess {
         configuration.role(),
         configuration.name(),
         configuration.address());
-    if (configuration.role().hostsRegions() && settings.get(ServerSettings.WARMUP_ENABLED)) {
+    if (configuration.role().hostsRegions()
+        && settings.get(ServerSettings.WARMUP_ENABLED)
+        && !AotCache.isInUse()) {
       new ProcessWarmup(
               service,
               loop,

@@ -61,7 +61,7 @@ public final class Balancer {
     this.monitor = monitor;
     regionCooldowns = new RegionCooldowns(term::getNowNanos);
     mover = new RegionMover(term, monitor, regionCooldowns);
-    slowServerDetector = new SlowServerDetector(state, monitor);
+    slowServerDetector = new SlowServerDetector(monitor);
   }
 
   public void start() {

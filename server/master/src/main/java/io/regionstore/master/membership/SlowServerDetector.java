@@ -1,6 +1,5 @@
 package io.regionstore.master.membership;
 
-import io.regionstore.master.store.MetadataState;
 import io.regionstore.runtime.MetricSink;
 import java.util.List;
 import java.util.Set;
@@ -14,13 +13,11 @@ public final class SlowServerDetector {
   /** Demotions at most double the load of the other servers. */
   private static final double MAX_LOST_WEIGHT_SHARE = 0.5;
 
-  private final MetadataState state;
   private final ServerMonitor monitor;
   private LatencySample median = LatencySample.EMPTY;
   private long demotionCount;
 
-  public SlowServerDetector(MetadataState state, ServerMonitor monitor) {
-    this.state = state;
+  public SlowServerDetector(ServerMonitor monitor) {
     this.monitor = monitor;
   }
 
