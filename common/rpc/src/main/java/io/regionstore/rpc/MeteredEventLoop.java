@@ -4,9 +4,11 @@ import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.time.Duration;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.locks.LockSupport;
 
-/** A Netty event loop that measures how long it waits for events. */
+/** A Netty event loop that measures how long it waits for events, and can coalesce wake-ups. */
 final class MeteredEventLoop extends SingleThreadIoEventLoop {
   /**
    * A wait that outlasts its timeout by more than this was a pause of the process, and is not idle.
@@ -18,7 +20,7 @@ final class MeteredEventLoop extends SingleThreadIoEventLoop {
       new IoHandlerContext() {
         @Override
         public boolean canBlock() {
-          return !hasTasks() && !hasScheduledTasks();
+          return !isCoalescing && !hasTasks() && !hasScheduledTasks();
         }
 
         @Override
@@ -45,6 +47,9 @@ final class MeteredEventLoop extends SingleThreadIoEventLoop {
   // Confined to the loop's thread.
   private long activeNanosOfPoll;
   private long idleNanos;
+  private boolean isCoalescing;
+  private long coalescingEndNanos;
+  private long coalescingDelayNanos;
 
   MeteredEventLoop(
       ThreadFactory threadFactory, IoHandlerFactory handlerFactory, long taskQuantumMillis) {
@@ -61,12 +66,23 @@ final class MeteredEventLoop extends SingleThreadIoEventLoop {
     return idleNanos;
   }
 
+  void coalesceWakeUps(Duration maxDelay, Duration duration) {
+    coalescingDelayNanos = maxDelay.toNanos();
+    coalescingEndNanos = System.nanoTime() + duration.toNanos();
+    isCoalescing = true;
+  }
+
   @Override
   protected int runIo() {
     activeNanosOfPoll = 0;
     long startNanos = System.nanoTime();
     long timeoutNanos = delayNanos(startNanos);
+    isCoalescing = isCoalescing && startNanos - coalescingEndNanos < 0;
     int handleCount = ioHandler().run(context);
+    if (isCoalescing && handleCount == 0 && !hasTasks()) {
+      // Unlike a blocking poll, this sleep is not ended by each message.
+      LockSupport.parkNanos(Math.min(coalescingDelayNanos, timeoutNanos));
+    }
     long waitNanos = System.nanoTime() - startNanos - activeNanosOfPoll;
     idleNanos += waitNanos - timeoutNanos > MAX_WAKE_UP_DELAY_NANOS ? timeoutNanos : waitNanos;
     return handleCount;

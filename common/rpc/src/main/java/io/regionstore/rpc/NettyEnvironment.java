@@ -133,6 +133,13 @@ final class NettyEnvironment implements Environment, EventLoop {
   }
 
   @Override
+  public void coalesceWakeUps(Duration maxDelay, Duration duration) {
+    if (loop instanceof MeteredEventLoop meteredLoop) {
+      meteredLoop.coalesceWakeUps(maxDelay, duration);
+    }
+  }
+
+  @Override
   public boolean isCurrentThread() {
     return loop.inEventLoop();
   }

@@ -26,6 +26,12 @@ public interface EventLoop extends Executor {
     return schedule(delay, task);
   }
 
+  /**
+   * For the next {@code duration}, lets an idle loop delay its sockets and other threads' tasks by
+   * up to {@code maxDelay}, so that one wake-up serves several. It replaces the previous call.
+   */
+  default void coalesceWakeUps(Duration maxDelay, Duration duration) {}
+
   /** Returns the monotonic time. It is comparable only within this process. */
   long getMonotonicNanos();
 

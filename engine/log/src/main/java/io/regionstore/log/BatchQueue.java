@@ -15,9 +15,6 @@ final class BatchQueue {
   /** A batch of this size takes no further entry. */
   private static final int FULL_BATCH_BYTES = 1 << 20;
 
-  /** A batch of this size amortizes the cost of a commit, so it is sent without pacing. */
-  private static final int LARGE_BATCH_BYTES = 256 << 10;
-
   private static final int INITIAL_BUFFER_BYTES = 4 << 10;
   private static final int MAX_REUSED_BUFFER_BYTES = 4 * FULL_BATCH_BYTES;
   private static final int MAX_REUSED_BUFFER_COUNT = 3;
@@ -96,9 +93,9 @@ final class BatchQueue {
     return !unsentBatches.isEmpty();
   }
 
-  boolean hasLargeUnsent() {
+  boolean hasLargeUnsent(int largeBatchBytes) {
     Batch batch = unsentBatches.peekFirst();
-    return batch != null && (batch.isFinished() || batch.getSizeBytes() >= LARGE_BATCH_BYTES);
+    return batch != null && (batch.isFinished() || batch.getSizeBytes() >= largeBatchBytes);
   }
 
   /** Returns how long entries have waited without any batch becoming durable, or 0. */

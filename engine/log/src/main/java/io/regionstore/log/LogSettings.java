@@ -18,8 +18,9 @@ public final class LogSettings {
           "log.group-commit-interval",
           "1ms",
           "The least time between two group commits while requests overlap."
-              + " It grows up to fourfold with the size of the commits, while writes keep arriving. A longer interval saves"
-              + " fsyncs and messages. A single writer never waits for it, nor does a commit of 256 KiB.");
+              + " It grows up to fourfold with the size of the commits, while writes keep arriving,"
+              + " and eightfold under heavy writes that this does not slow down. A longer interval saves"
+              + " fsyncs and messages. A single writer never waits for it, nor does a commit of 256 KiB, or 512 under heavy writes.");
 
   public static final Setting<Boolean> COMPRESSION =
       Setting.ofBoolean(

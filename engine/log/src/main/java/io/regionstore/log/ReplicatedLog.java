@@ -44,10 +44,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
    */
   private static final int MAX_RELEASED_SPACE_DIVISOR = 16;
 
-  /** Each such share of a batch lengthens the pause after it by one group commit interval. */
-  private static final int BYTES_PER_INTERVAL = 32 << 10;
-
-  private static final int MAX_INTERVAL_FACTOR = 4;
+  private static final Duration MAX_WAKE_UP_DELAY = Duration.ofMillis(1);
 
   /** Barriers that no append carries may be this much more frequent, since they need no fsync. */
   private static final int BARRIERS_PER_INTERVAL = 4;
@@ -60,6 +57,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
   private final long logId;
   private final long segmentSizeBytes;
   private final long groupCommitIntervalNanos;
+  private final GroupCommitPolicy policy;
   private final BatchEncoder encoder;
   private final SegmentChain segments;
   private final BatchQueue batches;
@@ -92,6 +90,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     this.lastResponseNanos = loop.getMonotonicNanos();
     this.segmentSizeBytes = context.settings().get(LogSettings.SEGMENT_SIZE);
     this.groupCommitIntervalNanos = interval.toNanos();
+    this.policy = new GroupCommitPolicy(interval, loop.getMonotonicNanos());
     this.encoder =
         new BatchEncoder(
             environment, context.settings().get(LogSettings.COMPRESSION), this::sendBatches);
@@ -192,7 +191,9 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
 
   @Override
   public long getAppendDelayNanos() {
-    return batches.getOldestAgeNanos();
+    // The throughput mode's wait is no sign of overload.
+    return Math.max(
+        0, batches.getOldestAgeNanos() - (policy.isThroughputMode() ? lastExtraIntervalNanos : 0));
   }
 
   @Override
@@ -239,7 +240,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     if (!canSendBatch()) {
       return;
     }
-    if (batches.hasLargeUnsent()) {
+    if (batches.hasLargeUnsent(policy.getLargeBatchBytes())) {
       appendPacer.scheduleImmediateSend();
     } else {
       appendPacer.scheduleSend(isContended);
@@ -250,7 +251,8 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
   private boolean canSendBatch() {
     return batches.getSentCount() == 0
         ? batches.hasUnsent()
-        : batches.getSentCount() < MAX_APPENDS_IN_FLIGHT && batches.hasLargeUnsent();
+        : batches.getSentCount() < MAX_APPENDS_IN_FLIGHT
+            && batches.hasLargeUnsent(policy.getLargeBatchBytes());
   }
 
   private void sendBatches() {
@@ -276,20 +278,22 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
 
   @SuppressWarnings("ByteBufferBackingArray") // The buffer comes from ByteBuffer.wrap.
   private void sendBatch(Segment segment, Batch batch, ByteBuffer encoded) {
-    lastExtraIntervalNanos =
-        Math.min(
-            groupCommitIntervalNanos * batch.getSizeBytes() / BYTES_PER_INTERVAL,
-            groupCommitIntervalNanos * (MAX_INTERVAL_FACTOR - 1));
-    long intervalNanos = groupCommitIntervalNanos + lastExtraIntervalNanos;
+    long sendNanos = loop.getMonotonicNanos();
+    long intervalNanos = policy.recordCommit(batch.getSizeBytes(), sendNanos);
+    lastExtraIntervalNanos = intervalNanos - groupCommitIntervalNanos;
+    if (policy.isThroughputMode()) {
+      // Every response waits for the next commit, so its request need not be read at once.
+      loop.coalesceWakeUps(MAX_WAKE_UP_DELAY, Duration.ofNanos(2 * intervalNanos));
+    }
     // An acknowledged append proves what a barrier proves. Barriers use it while the fsync takes
     // less time than the pacing of their own message may.
     boolean carriesBarriers = barriers.hasUnsent() && lastAppendLatencyNanos <= intervalNanos;
     long barrierSequence = carriesBarriers ? barriers.markSent() : 0;
-    long sendNanos = loop.getMonotonicNanos();
     int encodedBytes = encoded.limit();
     appendPacer.recordSend(intervalNanos);
     // The next append is due first, and can carry the barriers that arrive until then.
-    barrierPacer.recordSend(intervalNanos + groupCommitIntervalNanos / 2);
+    barrierPacer.recordSend(
+        intervalNanos + (policy.isThroughputMode() ? intervalNanos : groupCommitIntervalNanos) / 2);
     awaitResponse(
         segment,
         segment.getWriter().append(encoded.array(), 0, encodedBytes),

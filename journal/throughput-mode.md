@@ -1,0 +1,51 @@
+# Fewer commits and wake-ups under heavy writes
+
+## Problem
+
+A profile of all processes at 280,000 rows/s, with 50,000 vehicles and the servers on 8 cores, 35 to 55 s into the load. The kernel counted 18.9 µs a row, and the samples 16.7.
+
+| part | µs a row | budget for half |
+| --- | --- | --- |
+| Region servers' loops: sleeping, waking and socket calls | 2.4 | 1.2 |
+| Their writes, of which cache misses in the memtable are 0.5 | 1.7 | 1.5 |
+| Their scans | 1.1 | 0.8 |
+| Their timers, heartbeats and responses | 0.7 | 0.5 |
+| Log compression | 1.2 | 1.1 |
+| Flushes and compactions | 2.5 | 1.8 |
+| File servers, without their compilers | 2.8 | 1.5 |
+| Coordinators and master | 2.0 | 0.5 |
+| Compilers and collectors | 2.3 | 0.6 |
+
+No function of the write path takes over 0.2 µs, so the excess is in messages, not in rows. A loop slept 4,400 times a second, and an append cost a file server five context switches.
+Yet nearly every response waits for the next group commit, so reading its request at once gains nothing.
+
+## Options
+
+One run at that rate, on a machine whose other cores were busy, switched the mode every 2 s. Cells are medians of five or six periods, so differences under 10% are noise.
+CPU time is in % of a core, without compilers, collectors, flushes and compactions.
+
+| mode | region servers | their context switches a second | file servers | client | one second's write; read p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Commits at most 4 ms apart | 173 | 13,400 | 75 | 199 | 14; 11 |
+| Barriers always wait for an append, as in all rows below | 180 | 11,700 | 76 | 202 | 24; 19 |
+| An idle loop sleeps for 0.4 ms and does not poll | 167 | 5,300 | 94 | 199 | 15; 12 |
+| For 1 ms | 163 | 3,800 | 84 | 197 | 22; 17 |
+| Commits 8 ms apart, or at 512 KiB | 175 | 11,700 | 69 | 198 | 22; 16 |
+| That, and 0.4 ms | 148 | 5,200 | 70 | 188 | 21; 17 |
+| **That, and 1 ms** | 134 | 3,500 | 61 | 185 | 22; 19 |
+
+**Wrong guess:** that each would gain by itself. Alone, neither exceeded the noise. Together they saved 0.53 cores, or 1.9 µs a row, for 7 ms at p99.
+
+## Decision
+
+The last row is the *throughput mode*. It starts at 24 KiB a millisecond, or 55,000 fleet rows a second and shard, so lighter loads keep their latency.
+
+An interval of 8 ms had been [tried and taken back](cpu-scheduling.md), because it halves the rate of writers that wait for their responses. No single observation tells those from an open loop:
+requests that are spread over several servers keep arriving in both cases. So `GroupCommitPolicy` measures it. It runs 200 ms without the mode every 3 s, and leaves the mode when the rate in it is a tenth lower.
+Each such failure doubles the time to the next trial, up to 13 s. A closed loop that the mode slows by under a tenth stays in it.
+
+## Not built
+
+- **Journal writes on a file server's loop** would save two of the five context switches, but a hung disk would then stop barriers and fences.
+- **Logging a batch as the client compressed it.** Clients do not compress, and a request has about 17 rows, which take twice the time a row and [a tenth more bytes](codecs.md#codecs-on-one-thread). It would move more work to the client than it saves.
+- **A smaller memtable node.** By the profile it could save 0.2 µs at most.
