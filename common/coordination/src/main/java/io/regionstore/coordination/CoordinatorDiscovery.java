@@ -3,6 +3,7 @@ package io.regionstore.coordination;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.PeriodicTasks;
@@ -16,8 +17,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a process's setting {@code coordinators} equal to that of the coordinators themselves. It
- * reads the list through a session that has passed {@link ClusterIdCheck} and {@link
- * DeploymentCheck}, so it learns nothing from another cluster or a copy. Thread-safe.
+ * reads the list from a leader that has passed {@link ClusterIdCheck} and {@link DeploymentCheck},
+ * so it learns nothing from another cluster or a copy. Thread-safe.
  */
 public final class CoordinatorDiscovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorDiscovery.class);
@@ -38,10 +39,13 @@ public final class CoordinatorDiscovery {
   }
 
   /** Returns a store that uses the current addresses. The first store also reads them. */
-  public ZooKeeperStore connectStore(Environment environment) {
-    ZooKeeperStore store =
-        ZooKeeperStore.connect(
-            environment, getSettings().watchValue(CoordinatorSettings.COORDINATORS));
+  public ZooKeeperStore connectStore(Environment environment, Transport transport) {
+    var store =
+        new ZooKeeperStore(
+            environment,
+            transport,
+            getSettings().watchValue(CoordinatorSettings.COORDINATORS),
+            ZooKeeperStore.CALL_TIMEOUT);
     if (!isStarted.getAndSet(true)) {
       environment
           .getEventLoop()

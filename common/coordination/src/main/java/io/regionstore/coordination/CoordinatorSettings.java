@@ -20,7 +20,7 @@ public final class CoordinatorSettings {
           "coordinator.failure-timeout",
           "1s",
           "The time without a message after which a leader and a follower disconnect. It must exceed the"
-              + " slowest fsync.");
+              + " slowest fsync. A follower leaves an established leader after a fifth of it without a ping, but no less than 200 ms.");
 
   public static final Setting<Duration> JOIN_TIMEOUT =
       Setting.ofDuration(

@@ -18,9 +18,6 @@ public final class ReleaseAuthentication implements AuthenticationProvider {
   /** ZooKeeper logs this name when it rejects a session. */
   static final String SCHEME = "regionstore-release-after-0.3.0";
 
-  static final String OLD_MEMBER_MESSAGE =
-      "it runs release 0.3.0 or earlier, whose servers cannot share a cluster with later ones";
-
   private static final String PROVIDER_PROPERTY =
       ProviderRegistry.AUTHPROVIDER_PROPERTY_PREFIX + "release";
 

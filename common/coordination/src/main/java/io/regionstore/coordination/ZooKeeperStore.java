@@ -1,10 +1,12 @@
 package io.regionstore.coordination;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import io.regionstore.coordination.ZooKeeperSession.Reply;
-import io.regionstore.coordination.ZooKeeperSession.Request;
+import com.google.protobuf.BoolValue;
+import com.google.protobuf.ByteString;
+import io.regionstore.coordination.StoreMessages.ReadRecordsResponse;
+import io.regionstore.coordination.StoreMessages.StoreRequest;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.RpcMethod;
+import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
@@ -12,138 +14,75 @@ import io.regionstore.runtime.StoreException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.apache.zookeeper.CreateMode;
-import org.apache.zookeeper.KeeperException.Code;
-import org.apache.zookeeper.Op;
-import org.apache.zookeeper.OpResult;
-import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.common.PathUtils;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * A {@link CoordinationStore} on a ZooKeeper ensemble.
+ * The {@link CoordinationStore} of the coordinators. It sends {@link StoreMethods} to their leader,
+ * and has no ZooKeeper session, thread or connection of its own.
  *
- * <p>ZooKeeper's writes, failed ones included, are ordered by a quorum. Its reads are local, and
- * {@code sync()} is served by a leader alone, even a deposed one. So each read here follows a
- * <b>barrier</b>: an empty transaction that a quorum commits, and that the session's member has
- * applied before it responds. The reads of one turn of the event loop share a barrier.
- *
- * <p>A read is retried on other members. A write is retried only if it was never sent.
+ * <p>A read is retried. A write is retried only if it had no effect.
  */
 public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
-  /** Path and value together. A member drops a connection whose request reaches 1 MiB. */
+  /** Path and value together. ZooKeeper cannot read a transaction of over 1 MiB from its log. */
   public static final int MAX_RECORD_BYTES = 1_000_000;
+
+  public static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
 
   /** No attempt of a call starts later than this. */
   private static final Duration RETRY_WINDOW = Duration.ofSeconds(5);
 
-  /** An unresponsive member is left after 10 intervals, or 5 while connecting. */
-  private static final Duration RESPONSIVENESS_CHECK_INTERVAL = Duration.ofMillis(100);
-
-  private static final Logger LOGGER = LoggerFactory.getLogger(ZooKeeperStore.class);
-  private static final byte[] EMPTY_VALUE = {};
-
   private final Environment environment;
-  private final SessionProvider sessions;
+  private final LeaderLocator locator;
   private volatile boolean isClosed;
 
-  /** A barrier that has not been sent, so that any call which begins now may use it. */
-  private @Nullable CompletableFuture<ZooKeeperSession> nextBarrier;
-
-  public ZooKeeperStore(Environment environment, List<Address> members, Duration checkInterval) {
-    this(environment, () -> members, checkInterval);
-  }
-
-  private ZooKeeperStore(
-      Environment environment, Supplier<List<Address>> memberSupplier, Duration checkInterval) {
+  /**
+   * Returns at once, on any thread. Each search for the leader calls the members that {@code
+   * memberSupplier} returns at that time.
+   */
+  public ZooKeeperStore(
+      Environment environment,
+      Transport transport,
+      Supplier<List<Address>> memberSupplier,
+      Duration callTimeout) {
+    StoreException.checkArgument(
+        !memberSupplier.get().isEmpty(), "the list of coordinators is empty");
     this.environment = environment;
-    this.sessions = new SessionProvider(environment, memberSupplier, checkInterval);
-  }
-
-  /** Returns at once, on any thread. Calls wait for the connection. */
-  public static ZooKeeperStore connect(Environment environment, List<Address> members) {
-    return connect(environment, () -> members);
-  }
-
-  /** Opens each session on one of the members that {@code memberSupplier} returns at that time. */
-  static ZooKeeperStore connect(Environment environment, Supplier<List<Address>> memberSupplier) {
-    if (memberSupplier.get().isEmpty()) {
-      throw new StoreException(ErrorCode.INVALID_ARGUMENT, "the list of coordinators is empty");
-    }
-    return new ZooKeeperStore(environment, memberSupplier, RESPONSIVENESS_CHECK_INTERVAL);
+    locator = new LeaderLocator(environment.getEventLoop(), transport, memberSupplier, callTimeout);
   }
 
   @Override
   public CompletableFuture<Optional<VersionedRecord>> read(String path) {
-    return sendRead(path, buildReadRequest(path))
-        .thenApply(reply -> Optional.ofNullable(reply.value()));
+    return readAll(List.of(path)).thenApply(List::getFirst);
   }
 
-  /** Sends one request. Unlike a transaction, a multi-read continues after a missing node. */
   @Override
   public CompletableFuture<List<Optional<VersionedRecord>>> readAll(List<String> paths) {
     if (paths.isEmpty()) {
-      return completedFuture(List.of());
+      return CompletableFuture.completedFuture(List.of());
     }
-    Request<List<OpResult>> request =
-        (client, callback) ->
-            client.multi(
-                paths.stream().map(Op::getData).toList(),
-                (code, _, _, results) -> callback.accept(code, results),
-                null);
-    return sendRead(paths.getFirst(), request)
+    return sendRequest(
+            StoreMethods.READ_RECORDS,
+            StoreRequest.newBuilder().addAllPaths(paths),
+            Futures::isTransient)
         .thenApply(
-            reply ->
-                Objects.requireNonNull(reply.value()).stream()
-                    .map(ZooKeeperStore::convertReadResult)
-                    .toList());
-  }
-
-  private static Optional<VersionedRecord> convertReadResult(OpResult result) {
-    if (result instanceof OpResult.GetDataResult found) {
-      return Optional.of(
-          new VersionedRecord(
-              Objects.requireNonNullElse(found.getData(), EMPTY_VALUE),
-              found.getStat().getVersion()));
-    }
-    Code code = Code.get(((OpResult.ErrorResult) result).getErr());
-    if (code != Code.NONODE) {
-      throw new StoreException(ErrorCode.UNAVAILABLE, "ZooKeeper reported " + code);
-    }
-    return Optional.empty();
+            response ->
+                response.getResultsList().stream().map(ZooKeeperStore::convertResult).toList());
   }
 
   @Override
   public CompletableFuture<List<String>> listChildren(String path) {
-    Request<List<String>> request =
-        (client, callback) ->
-            client.getChildren(
-                path,
-                false,
-                (code, _, _, names) ->
-                    callback.accept(code, names == null ? null : names.stream().sorted().toList()),
-                null);
-    return sendRead(path, request)
-        .thenApply(reply -> Objects.requireNonNullElse(reply.value(), List.of()));
+    return sendRequest(StoreMethods.LIST_RECORDS, buildRequest(path), Futures::isTransient)
+        .thenApply(response -> List.copyOf(response.getNamesList()));
   }
 
   @Override
   public CompletableFuture<Boolean> create(String path, byte[] value) {
-    return sendWrite(path, value, buildCreateRequest(path, value))
-        .thenCompose(
-            code ->
-                code == Code.NONODE
-                    ? create(path.substring(0, path.lastIndexOf('/')), EMPTY_VALUE)
-                        .thenCompose(_ -> create(path, value))
-                    : completedFuture(code == Code.OK));
+    return sendWrite(
+        StoreMethods.CREATE_RECORD, buildRequest(path).setValue(ByteString.copyFrom(value)));
   }
 
   @Override
@@ -153,133 +92,71 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
       return Futures.fail(
           ErrorCode.INVALID_ARGUMENT, "expectedVersion=" + expectedVersion + " is negative");
     }
-    return sendWrite(path, value, buildSetRequest(path, expectedVersion, value))
-        .thenApply(code -> code == Code.OK);
+    return sendWrite(
+        StoreMethods.UPDATE_RECORD,
+        buildRequest(path)
+            .setExpectedVersion(expectedVersion)
+            .setValue(ByteString.copyFrom(value)));
   }
 
   @Override
   public CompletableFuture<Boolean> delete(String path, int expectedVersion) {
-    Request<Void> request =
-        (client, callback) ->
-            client.delete(path, expectedVersion, (code, _, _) -> callback.accept(code, null), null);
-    return sendWrite(path, EMPTY_VALUE, request).thenApply(code -> code == Code.OK);
+    return sendWrite(
+        StoreMethods.DELETE_RECORD, buildRequest(path).setExpectedVersion(expectedVersion));
   }
 
-  /** Fails the pending calls and ends the session. It may be called on any thread. */
+  /** Fails later calls, and ends the retries of pending ones. It may be called on any thread. */
   @Override
   public void close() {
     isClosed = true;
-    try {
-      environment.getEventLoop().execute(sessions::close);
-    } catch (RejectedExecutionException exception) {
-      LOGGER.debug("The event loop was closed first, so the session ends with the process");
-    }
   }
 
-  static Request<VersionedRecord> buildReadRequest(String path) {
-    return (client, callback) ->
-        client.getData(
-            path,
-            false,
-            (code, _, _, value, stat) ->
-                callback.accept(
-                    code,
-                    stat == null
-                        ? null
-                        : new VersionedRecord(
-                            Objects.requireNonNullElse(value, EMPTY_VALUE), stat.getVersion())),
-            null);
+  private static StoreRequest.Builder buildRequest(String path) {
+    return StoreRequest.newBuilder().addPaths(path);
   }
 
-  static Request<Void> buildSetRequest(String path, int expectedVersion, byte[] value) {
-    return (client, callback) ->
-        client.setData(
-            path, value, expectedVersion, (code, _, _, _) -> callback.accept(code, null), null);
+  private static Optional<VersionedRecord> convertResult(ReadRecordsResponse.Result result) {
+    return result.hasVersion()
+        ? Optional.of(new VersionedRecord(result.getValue().toByteArray(), result.getVersion()))
+        : Optional.empty();
   }
 
-  static Request<Void> buildCreateRequest(String path, byte[] value) {
-    return (client, callback) ->
-        client.create(
-            path,
-            value,
-            ZooDefs.Ids.OPEN_ACL_UNSAFE,
-            CreateMode.PERSISTENT,
-            (code, _, _, _) -> callback.accept(code, null),
-            null);
+  private CompletableFuture<Boolean> sendWrite(
+      RpcMethod<StoreRequest, BoolValue> method, StoreRequest.Builder request) {
+    return sendRequest(
+            method, request, failure -> StoreException.getCode(failure) == ErrorCode.UNAVAILABLE)
+        .thenApply(BoolValue::getValue);
   }
 
-  private <T> CompletableFuture<Reply<T>> sendRead(String path, Request<T> request) {
-    return retryWithinWindow(
-        Futures::isTransient,
+  private <R> CompletableFuture<R> sendRequest(
+      RpcMethod<StoreRequest, R> method,
+      StoreRequest.Builder request,
+      Predicate<Throwable> isRetryable) {
+    return Futures.retryFor(
+        environment,
+        RETRY_WINDOW,
+        failure -> !isClosed && isRetryable.test(failure),
         () -> {
-          checkRecord(path, EMPTY_VALUE);
-          return awaitBarrier().thenCompose(session -> session.send(request));
+          request.getPathsList().forEach(path -> checkRecord(path, request.getValue().size()));
+          return isClosed
+              ? Futures.fail(ErrorCode.UNAVAILABLE, "the coordination store is closed")
+              : locator.awaitRoute().thenCompose(route -> route.sendRequest(method, request));
         });
   }
 
-  private CompletableFuture<Code> sendWrite(String path, byte[] value, Request<Void> request) {
-    return retryWithinWindow(
-            failure -> StoreException.getCode(failure) == ErrorCode.UNAVAILABLE,
-            () -> {
-              checkRecord(path, value);
-              return awaitSession().thenCompose(session -> session.send(request));
-            })
-        .thenApply(
-            reply ->
-                switch (reply.code()) {
-                  case NOTEMPTY -> throw createInvalidPathFailure(path, "the record has children");
-                  case BADARGUMENTS ->
-                      throw createInvalidPathFailure(path, "ZooKeeper reserves it");
-                  default -> reply.code();
-                });
-  }
-
-  /** Returns a session whose member has applied every write that completed before this call. */
-  private CompletableFuture<ZooKeeperSession> awaitBarrier() {
-    if (nextBarrier == null) {
-      var barrier = new CompletableFuture<ZooKeeperSession>();
-      nextBarrier = barrier;
-      environment.getEventLoop().execute(() -> sendBarrier(barrier));
-    }
-    return nextBarrier;
-  }
-
-  private void sendBarrier(CompletableFuture<ZooKeeperSession> barrier) {
-    nextBarrier = null;
-    Futures.forward(
-        awaitSession().thenCompose(session -> session.sendBarrier().thenApply(_ -> session)),
-        barrier);
-  }
-
-  private CompletableFuture<ZooKeeperSession> awaitSession() {
-    return isClosed
-        ? Futures.fail(ErrorCode.UNAVAILABLE, "the coordination store is closed")
-        : sessions.awaitSession();
-  }
-
-  private <T> CompletableFuture<T> retryWithinWindow(
-      Predicate<Throwable> isRetryable, Supplier<CompletableFuture<T>> attempt) {
-    return Futures.retryFor(
-        environment, RETRY_WINDOW, failure -> !isClosed && isRetryable.test(failure), attempt);
-  }
-
-  private static void checkRecord(String path, byte[] value) {
+  private static void checkRecord(String path, int valueBytes) {
     try {
       PathUtils.validatePath(path);
     } catch (IllegalArgumentException exception) {
-      throw createInvalidPathFailure(path, String.valueOf(exception.getMessage()));
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT, "cannot use path '" + path + "': " + exception.getMessage());
     }
-    long recordBytes = (long) path.getBytes(StandardCharsets.UTF_8).length + value.length;
+    long recordBytes = (long) path.getBytes(StandardCharsets.UTF_8).length + valueBytes;
     if (recordBytes > MAX_RECORD_BYTES) {
       throw new StoreException(
           ErrorCode.INVALID_ARGUMENT,
           "the coordination record %s has %d bytes, and the limit is %d"
               .formatted(path, recordBytes, MAX_RECORD_BYTES));
     }
-  }
-
-  private static StoreException createInvalidPathFailure(String path, String reason) {
-    return new StoreException(
-        ErrorCode.INVALID_ARGUMENT, "cannot use path '" + path + "': " + reason);
   }
 }

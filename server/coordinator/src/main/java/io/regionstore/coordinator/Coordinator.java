@@ -12,6 +12,7 @@ import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.MetricSink;
+import io.regionstore.runtime.PeriodicTasks;
 import io.regionstore.runtime.Service;
 import io.regionstore.runtime.Settings;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +42,8 @@ public final class Coordinator implements Service {
   /** One sync of a file, and one of its directory. */
   private static final int MAX_SYNCS_PER_WRITE = 2;
 
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+
   private final String name;
   private final Settings settings;
   private final Address clientAddress;
@@ -51,6 +55,8 @@ public final class Coordinator implements Service {
       Futures.fail(ErrorCode.UNAVAILABLE, "the coordinator has not started");
   private String startupState = "it is starting";
   private Optional<EmbeddedZooKeeper> member = Optional.empty();
+  private Optional<StoreService> storeService = Optional.empty();
+  private Supplier<Optional<String>> masterHostSupplier = Optional::empty;
   private boolean isStopped;
   private boolean isPinningEnabled = true;
 
@@ -76,6 +82,11 @@ public final class Coordinator implements Service {
     isPinningEnabled = false;
   }
 
+  /** Enables {@link LeaderPlacement}. Precedes the start. The event loop calls {@code supplier}. */
+  public void setMasterHostSupplier(Supplier<Optional<String>> supplier) {
+    masterHostSupplier = supplier;
+  }
+
   @Override
   public CompletableFuture<Void> start() {
     guard =
@@ -85,7 +96,35 @@ public final class Coordinator implements Service {
             () ->
                 Futures.invoke(() -> createGuard(/* isDataExpendable= */ false))
                     .exceptionallyCompose(this::handleStartFailure));
-    return guard.thenAccept(DiskGuard::start);
+    return guard.thenAccept(
+        startedGuard -> {
+          serveStore(member.orElseThrow());
+          startedGuard.start();
+        });
+  }
+
+  private void serveStore(EmbeddedZooKeeper zooKeeper) {
+    var service = new StoreService(environment, transport, zooKeeper);
+    service.serveMethods();
+    storeService = Optional.of(service);
+    var placement = new LeaderPlacement(zooKeeper.getEnsemble());
+    PeriodicTasks.repeatAtInterval(
+        environment.getEventLoop(),
+        MAINTENANCE_INTERVAL,
+        () -> !isStopped,
+        () -> zooKeeper.findServingPeer().ifPresent(peer -> maintainPeer(peer, placement)));
+  }
+
+  private void maintainPeer(GuardedPeer peer, LeaderPlacement placement) {
+    peer.applyPingTimeout();
+    // Without transactions, nothing else would notice a corrupt tree.
+    Futures.logFailure(
+        DiskTasks.runOnDisk(environment, peer.getTree()::verifyDigest),
+        "the verification of the tree");
+    if (placement.shouldResign(masterHostSupplier.get(), peer.listFollowerIndexes())) {
+      LOGGER.info("Handing over the leadership, because the active master runs on this host");
+      Futures.logFailure(resignLeadership(), "the handover of the leadership");
+    }
   }
 
   @Override
@@ -95,7 +134,15 @@ public final class Coordinator implements Service {
     return guard
         .thenApply(Optional::of)
         .exceptionally(_ -> Optional.empty())
-        .thenCompose(started -> started.map(DiskGuard::stop).orElseGet(Futures::completedVoid));
+        .thenCompose(
+            started ->
+                started
+                    .map(it -> it.stop(this::resignLeadership))
+                    .orElseGet(Futures::completedVoid));
+  }
+
+  private CompletableFuture<Void> resignLeadership() {
+    return storeService.map(StoreService::resignLeadership).orElseGet(Futures::completedVoid);
   }
 
   @Override

@@ -44,7 +44,7 @@ final class DigestPredictor {
 
   /**
    * Takes every proposal after {@code lastAppliedZxid}, in order. After one of a type that {@code
-   * ZooKeeperStore} never causes, it returns nothing until the tree has applied all proposals.
+   * LeaderStore} never causes, it returns nothing until the tree has applied all proposals.
    */
   OptionalLong predictDigest(TxnHeader header, @Nullable Record proposal, long lastAppliedZxid) {
     while (!pendingNodesByPath.isEmpty()

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,7 @@ final class DiskGuard {
   private static final Duration DISK_EPOCH_INTERVAL = Duration.ofSeconds(1);
   private static final Duration WAIT_MESSAGE_INTERVAL = Duration.ofSeconds(5);
   private static final int DISK_EPOCHS_PER_PURGE = 300;
+  private static final int CHECKING_STEPS_BEFORE_PURGE = 40;
   private static final int STEPS_PER_LOAD_RETRY = 200;
   private static final String SUPERSEDED_REASON =
       "another process with its address has replaced it. Stop this one, or stop the other and"
@@ -127,8 +129,8 @@ final class DiskGuard {
     runStep();
   }
 
-  /** Completes when ZooKeeper has stopped and nothing writes to the disk. */
-  CompletableFuture<Void> stop() {
+  /** Stops ZooKeeper after {@code handover}. Completes when nothing writes to the disk. */
+  CompletableFuture<Void> stop(Supplier<CompletableFuture<Void>> handover) {
     isStopped = true;
     monitor.stopChecks();
     return currentStep
@@ -138,6 +140,7 @@ final class DiskGuard {
                 zooKeeper.isServing()
                     ? Futures.awaitEnd(advanceDiskEpoch())
                     : Futures.completedVoid())
+        .thenCompose(_ -> handover.get())
         .thenCompose(_ -> diskEpochs.close())
         .thenCompose(_ -> DiskTasks.runOnDisk(environment, zooKeeper::stop));
   }
@@ -300,7 +303,13 @@ final class DiskGuard {
 
   private CompletableFuture<Void> admitUsedDisk() {
     if (!evidence.isUsedDiskConfirmed()) {
-      return awaitPeers("other coordinators to confirm that this disk was not rolled back");
+      // On a full disk, no response can be stored, although no step fails.
+      return awaitPeers("other coordinators to confirm that this disk was not rolled back")
+          .thenCompose(
+              _ ->
+                  stepsInPhase == CHECKING_STEPS_BEFORE_PURGE
+                      ? attemptPurge()
+                      : Futures.completedVoid());
     }
     return diskEpochs.admitDisk().thenRun(this::publishIncarnation);
   }

@@ -63,7 +63,9 @@ final class EmbeddedZooKeeper {
           // A member discards the votes that arrive before it has noticed the loss of the leader.
           entry("zookeeper.fastleader.minNotificationInterval", "20"),
           entry("zookeeper.fastleader.maxNotificationInterval", "400"),
-          entry("zookeeper.leader.maxTimeToWaitForEpoch", "1000"),
+          entry("zookeeper.leader.maxTimeToWaitForEpoch", "200"),
+          // A follower makes five attempts, of which the first can precede the leader's bind.
+          entry("zookeeper.leaderConnectDelayDuringRetryMs", "25"),
           // Closing a TLS socket to an unresponsive peer blocks for the read timeout, before any
           // election.
           entry("zookeeper.learner.closeSocketAsync", "true"),
@@ -89,6 +91,7 @@ final class EmbeddedZooKeeper {
   private final int joinTicks;
   private final DiskMonitor monitor;
   private volatile @Nullable GuardedPeer peer;
+  private volatile Runnable servingListener = () -> {};
 
   /**
    * What was durable at the last stop. A restart in this process that reaches it has lost nothing.
@@ -107,6 +110,15 @@ final class EmbeddedZooKeeper {
     ReleaseAuthentication.requireAnnouncement();
     // ZooKeeper exits after a protocol error, from a thread that a shutdown hook would wait for.
     ServiceUtils.setSystemExitProcedure(Runtime.getRuntime()::halt);
+  }
+
+  Ensemble getEnsemble() {
+    return ensemble;
+  }
+
+  /** Precedes the start. See {@link GuardedPeer#setServingListener}. */
+  void setServingListener(Runnable listener) {
+    servingListener = listener;
   }
 
   /** Returns whether this member leads or follows in an established quorum. */
@@ -332,7 +344,7 @@ final class EmbeddedZooKeeper {
     return Optional.ofNullable(peer).filter(member -> member.getFiles().findFailure().isEmpty());
   }
 
-  private Optional<GuardedPeer> findServingPeer() {
+  Optional<GuardedPeer> findServingPeer() {
     return findWorkingPeer()
         .filter(member -> member.getZabState() == QuorumPeer.ZabState.BROADCAST);
   }
@@ -357,6 +369,7 @@ final class EmbeddedZooKeeper {
     newPeer.setListenAddresses(
         resolveAddress(listenEnsemble.getQuorumAddress(ensemble.ownIndex())),
         resolveAddress(listenEnsemble.getElectionAddress(ensemble.ownIndex())));
+    newPeer.setServingListener(servingListener);
     newPeer.setMyid(ensemble.getServerId(ensemble.ownIndex()));
     newPeer.setQuorumVerifier(new QuorumMaj(serversById), /* writeToDisk= */ false);
     newPeer.initConfigInZKDatabase();

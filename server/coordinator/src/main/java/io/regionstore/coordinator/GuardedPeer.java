@@ -1,26 +1,28 @@
 package io.regionstore.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.regionstore.coordination.CoordinatorMessages.LogPosition;
-import io.regionstore.coordination.DeploymentCheck;
 import io.regionstore.coordination.DiskTasks.DiskTask;
+import io.regionstore.coordination.StoreMessages.QuorumView;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.nio.charset.StandardCharsets;
+import java.net.Socket;
+import java.net.SocketException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.security.sasl.SaslException;
-import org.apache.zookeeper.KeeperException.NoNodeException;
-import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.common.X509Exception;
-import org.apache.zookeeper.data.Stat;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.Follower;
 import org.apache.zookeeper.server.quorum.Leader;
-import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
 import org.apache.zookeeper.server.quorum.MultipleAddresses;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
@@ -32,6 +34,17 @@ import org.jspecify.annotations.Nullable;
 /** ZooKeeper's member, which accepts only an approved leader, and whose epochs are durable. */
 final class GuardedPeer extends QuorumPeer {
   private static final long REJECTION_PAUSE_MILLIS = 20;
+
+  /** How long a leader that has resigned leaves the election to the others. */
+  private static final long ABSTENTION_MILLIS = 200;
+
+  /** The leader's pings wait for no disk, so their timeout is this part of the failure timeout. */
+  private static final int PING_TIMEOUT_DIVISOR = 5;
+
+  private static final int MIN_PING_TIMEOUT_TICKS = 2;
+
+  /** A quorum gets the whole failure timeout at first, so that overload causes no election loop. */
+  private static final Duration MIN_STABLE_TIME = Duration.ofSeconds(3);
 
   private final DurableZooKeeperFiles files;
   private final Ensemble ensemble;
@@ -48,6 +61,15 @@ final class GuardedPeer extends QuorumPeer {
 
   /** True from the time in a quorum until the end of the first election after it. */
   private volatile boolean isFailover;
+
+  /** The epoch of this member's quorum. It is -1 before the member accepts another epoch. */
+  private volatile long servingEpoch = -1;
+
+  private volatile long servingStartNanos;
+  private volatile boolean hasServed;
+  private volatile boolean hasResigned;
+  private volatile Runnable servingListener = () -> {};
+  private volatile @Nullable LeaderServer leaderServer;
 
   /**
    * ZooKeeper's threads call both predicates with a member index. This member neither leads nor
@@ -77,14 +99,6 @@ final class GuardedPeer extends QuorumPeer {
             long zxid = super.loadDataBase();
             completeSynchronization(ZxidUtils.getEpochFromZxid(zxid));
             return zxid;
-          }
-
-          @Override
-          public byte[] getData(String path, Stat stat, Watcher watcher) throws NoNodeException {
-            byte[] storedValue = super.getData(path, stat, watcher);
-            return path.equals(DeploymentCheck.MEMBERS_PATH)
-                ? ensemble.formatMembers().getBytes(StandardCharsets.UTF_8)
-                : storedValue;
           }
 
           @Override
@@ -141,6 +155,71 @@ final class GuardedPeer extends QuorumPeer {
   int getLeaderIndex() {
     Vote vote = getCurrentVote();
     return vote == null ? -1 : ensemble.findMemberIndex(vote.getId());
+  }
+
+  /** ZooKeeper's thread runs {@code listener} whenever this member has entered a quorum. */
+  void setServingListener(Runnable listener) {
+    servingListener = listener;
+  }
+
+  /** Returns nothing unless this member leads. */
+  Optional<LeaderServer> findLeaderServer() {
+    return Optional.ofNullable(leaderServer).filter(LeaderServer::isRunning);
+  }
+
+  /** Returns nothing unless this member is in a quorum. */
+  Optional<QuorumView> findQuorumView() {
+    long epoch = servingEpoch;
+    Vote vote = getCurrentVote();
+    return epoch < 0 || vote == null
+        ? Optional.empty()
+        : Optional.of(
+            QuorumView.newBuilder()
+                .setEpoch(epoch)
+                .setLeaderServerId(vote.getId())
+                .setTreeDigest(getTree().getTreeDigest())
+                .build());
+  }
+
+  /** Returns the members that receive this member's proposals. */
+  List<Integer> listFollowerIndexes() {
+    return Stream.ofNullable(leader)
+        .flatMap(currentLeader -> currentLeader.getForwardingFollowers().stream())
+        .map(handler -> ensemble.findMemberIndex(getServerId(handler)))
+        .distinct()
+        .toList();
+  }
+
+  /** Ends the epoch of {@code server}, unless it has ended. Does not block. */
+  void resignLeadership(LeaderServer server) {
+    Leader currentLeader = leader;
+    if (currentLeader != null && server.isRunning()) {
+      hasResigned = true;
+      // A follower would rejoin a member that still reports itself as the leader.
+      setPeerState(ServerState.LOOKING);
+      server.closeEpoch();
+      currentLeader.getLearners().forEach(LearnerHandler::shutdown);
+    }
+  }
+
+  /** Makes a follower in a stable quorum leave a silent leader before the failure timeout. */
+  void applyPingTimeout() {
+    Socket socket = Optional.ofNullable(follower).map(Follower::getSocket).orElse(null);
+    if (socket == null
+        || servingEpoch < 0
+        || System.nanoTime() - servingStartNanos < MIN_STABLE_TIME.toNanos()) {
+      return;
+    }
+    try {
+      socket.setSoTimeout(
+          getTickTime() * Math.max(MIN_PING_TIMEOUT_TICKS, getSyncLimit() / PING_TIMEOUT_DIVISOR));
+    } catch (SocketException _) {
+      // The connection to the leader has ended.
+    }
+  }
+
+  private static long getServerId(LearnerHandler handler) {
+    return (Long) requireNonNull(handler.getLearnerHandlerInfo().get("sid"));
   }
 
   /** Returns the highest epoch that this member has accepted, or -1. */
@@ -210,8 +289,7 @@ final class GuardedPeer extends QuorumPeer {
     return isExcludedServer(getCurrentVote().getId())
         || (currentLeader != null
             && currentLeader.getLearners().stream()
-                .map(learner -> learner.getLearnerHandlerInfo().get("sid"))
-                .anyMatch(value -> value instanceof Long serverId && isExcludedServer(serverId)));
+                .anyMatch(handler -> isExcludedServer(getServerId(handler))));
   }
 
   private boolean isExcludedServer(long serverId) {
@@ -227,7 +305,9 @@ final class GuardedPeer extends QuorumPeer {
   /** A leader calls {@code getEpochToPropose} for each follower, before it sends it anything. */
   @Override
   protected Leader makeLeader(FileTxnSnapLog log) throws IOException, X509Exception {
-    return new Leader(this, new LeaderZooKeeperServer(log, this, database)) {
+    var server = new LeaderServer(this, database, /* isSnapshotRequired= */ !hasServed);
+    leaderServer = server;
+    return new Leader(this, server) {
       // The handler's thread calls this before its first read, and ends at an exception.
       @Override
       public void addLearnerHandler(LearnerHandler handler) {
@@ -299,10 +379,17 @@ final class GuardedPeer extends QuorumPeer {
 
   @Override
   public void setZabState(ZabState state) {
-    if (state == ZabState.BROADCAST) {
-      isFailover = true;
+    if (state != ZabState.BROADCAST) {
+      servingEpoch = -1;
+      super.setZabState(state);
+      return;
     }
+    isFailover = true;
+    hasServed = true;
+    servingStartNanos = System.nanoTime();
+    servingEpoch = findAcceptedEpoch();
     super.setZabState(state);
+    servingListener.run();
   }
 
   @Override
@@ -318,6 +405,10 @@ final class GuardedPeer extends QuorumPeer {
     return new Election() {
       @Override
       public @Nullable Vote lookForLeader() throws InterruptedException {
+        if (hasResigned) {
+          hasResigned = false;
+          Thread.sleep(ABSTENTION_MILLIS);
+        }
         Vote vote = election.lookForLeader();
         isFailover = false;
         if (vote != null && !isApprovedLeader.test(ensemble.findMemberIndex(vote.getId()))) {

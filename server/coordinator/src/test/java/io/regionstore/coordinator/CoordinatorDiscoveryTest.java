@@ -28,7 +28,7 @@ class CoordinatorDiscoveryTest extends EnsembleFixture {
     formEnsemble();
     String memberText = new Ensemble(ensemble.getAddresses(), 0).formatMembers();
     discovery = new CoordinatorDiscovery(new Settings(Map.of("coordinators", memberText)));
-    store = discovery.connectStore(ensemble.getClientEnvironment());
+    store = discovery.connectStore(ensemble.getClientEnvironment(), ensemble.getClientTransport());
     ensemble.callUntilDefinite(_ -> store.create("/record", new byte[] {1}));
   }
 

@@ -137,7 +137,7 @@ class DivergedMemberTest extends EnsembleFixture {
     ensemble.waitUntilAllServe();
     ensemble.startMembers(0);
     ensemble.waitUntilUnready(0, REFUSAL_REASON);
-    // The session of a client is the first proposal.
+    // The first call of a client causes the first proposal.
     ensemble.replaceClient();
     assertThatThrownBy(() -> ensemble.call(store -> store.read("/record")))
         .hasCauseInstanceOf(StoreException.class);
@@ -226,7 +226,7 @@ class DivergedMemberTest extends EnsembleFixture {
     assertRecordExists("/later-0");
   }
 
-  /** Also closes the client, whose session would be a transaction. */
+  /** Also closes the client, whose first call would cause a transaction. */
   private void stopBeforeUpgradeWithLaggingMember() throws IOException {
     stopWithLaggingMember();
     ensemble.closeClient();

@@ -1,5 +1,6 @@
 package io.regionstore.coordinator;
 
+import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.rpc.Address;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -12,19 +13,15 @@ import java.util.concurrent.Executors;
 final class Relay implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-  private volatile long lastTransferNanos = System.nanoTime();
   private volatile boolean isPartitioned;
 
   Relay(Address member) throws IOException {
-    var _ = threads.submit(() -> acceptConnections(member));
+    var _ = threads.submit(() -> acceptConnections(CoordinatorSettings.getRpcAddress(member)));
   }
 
+  /** Returns the entry for the setting {@code coordinators}. */
   Address getAddress() {
-    return new Address("127.0.0.1", listener.getLocalPort());
-  }
-
-  long getLastTransferNanos() {
-    return lastTransferNanos;
+    return new Address("127.0.0.1", listener.getLocalPort() - CoordinatorSettings.RPC_PORT_OFFSET);
   }
 
   void startPartition() {
@@ -52,7 +49,6 @@ final class Relay implements AutoCloseable {
     try (target) {
       byte[] buffer = new byte[4096];
       for (int length; (length = source.getInputStream().read(buffer)) > 0; ) {
-        lastTransferNanos = System.nanoTime();
         target.getOutputStream().write(buffer, 0, isPartitioned ? 0 : length);
       }
     }

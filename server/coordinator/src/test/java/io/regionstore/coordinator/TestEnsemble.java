@@ -12,6 +12,7 @@ import io.regionstore.coordination.ZooKeeperStore;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.LocalPorts;
 import io.regionstore.rpc.NettyRuntime;
+import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.DirectoryIdentity;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Futures;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -53,6 +55,7 @@ final class TestEnsemble implements AutoCloseable {
   private final NettyRuntime clientRuntime = NettyRuntime.create("client", 1, 1);
   private ZooKeeperStore store;
   private Settings settings;
+  private volatile Optional<String> masterHost = Optional.empty();
   private boolean isPinningEnabled = true;
 
   TestEnsemble(Path directory, int memberCount) {
@@ -72,6 +75,10 @@ final class TestEnsemble implements AutoCloseable {
 
   Environment getClientEnvironment() {
     return clientRuntime.getEnvironment();
+  }
+
+  Transport getClientTransport() {
+    return clientRuntime.getTransport();
   }
 
   Path getDirectory(int index) {
@@ -107,13 +114,13 @@ final class TestEnsemble implements AutoCloseable {
     setSetting(CoordinatorSettings.COORDINATORS, new Ensemble(addresses, 0).formatMembers());
   }
 
-  /** ZooKeeper rejects a client that has seen transactions which the ensemble has lost. */
+  /** The new store has the current addresses, and expects no cluster id. */
   void replaceClient() {
     store.close();
     store = createStore(addresses);
   }
 
-  /** No session exists until {@link #replaceClient}. */
+  /** No call is sent until {@link #replaceClient}. */
   void closeClient() {
     store.close();
   }
@@ -149,6 +156,7 @@ final class TestEnsemble implements AutoCloseable {
                   diskHooksByIndex
                       .getOrDefault(index, DiskHook.NONE)
                       .interceptOperation(operation));
+      coordinator.setMasterHostSupplier(() -> masterHost);
       if (!isPinningEnabled) {
         coordinator.disablePinning();
       }
@@ -162,8 +170,11 @@ final class TestEnsemble implements AutoCloseable {
    * Runs {@code action} while the member votes without its guard, as it does right after a pause.
    */
   void runUnguardedMember(int index, Runnable action) throws IOException {
-    try {
-      runZooKeeper(index, getDirectory(index), action);
+    try (NettyRuntime runtime = NettyRuntime.create(getName(index), 1, 1)) {
+      EmbeddedZooKeeper zooKeeper = createZooKeeper(index, getDirectory(index));
+      new StoreService(runtime.getEnvironment(), runtime.getTransport(), zooKeeper).serveMethods();
+      runtime.listen(zooKeeper.getEnsemble().getTransportAddress(index));
+      runZooKeeper(zooKeeper, getDirectory(index), action);
     } finally {
       waitUntilPortsAreFree(index);
     }
@@ -171,7 +182,8 @@ final class TestEnsemble implements AutoCloseable {
 
   /** As {@link #runUnguardedMember}, on the copy that {@link #saveDisk} has made. */
   void runSavedMember(int index, Runnable action) throws IOException {
-    runZooKeeper(index, getSavedDirectory(index), action);
+    runZooKeeper(
+        createZooKeeper(index, getSavedDirectory(index)), getSavedDirectory(index), action);
   }
 
   /** Runs {@code action} while {@code handler} responds to the stopped member's exchanges. */
@@ -204,10 +216,13 @@ final class TestEnsemble implements AutoCloseable {
     return new DiskMonitor(DirectoryIdentity.readIdentity(dataDirectory), DiskHook.NONE, TIMEOUT);
   }
 
-  private void runZooKeeper(int index, Path dataDirectory, Runnable action) throws IOException {
-    var zooKeeper =
-        new EmbeddedZooKeeper(
-            settings, new Ensemble(addresses, index), dataDirectory, createMonitor(dataDirectory));
+  private EmbeddedZooKeeper createZooKeeper(int index, Path dataDirectory) throws IOException {
+    return new EmbeddedZooKeeper(
+        settings, new Ensemble(addresses, index), dataDirectory, createMonitor(dataDirectory));
+  }
+
+  private static void runZooKeeper(EmbeddedZooKeeper zooKeeper, Path dataDirectory, Runnable action)
+      throws IOException {
     DiskEpochRecord record = readDiskEpochs(dataDirectory);
     assertThat(
             zooKeeper.start(
@@ -220,7 +235,6 @@ final class TestEnsemble implements AutoCloseable {
     }
   }
 
-  /** ZooKeeper hands nothing over at shutdown, so the others see this as a crash. */
   void stopMembers(int... indexes) {
     for (int index : indexes) {
       Member member = membersByIndex.remove(index);
@@ -230,20 +244,27 @@ final class TestEnsemble implements AutoCloseable {
     }
   }
 
+  void setMasterHost(String host) {
+    masterHost = Optional.of(host);
+  }
+
   void setDiskHook(int index, DiskHook hook) {
     diskHooksByIndex.put(index, hook);
   }
 
   /** Returns the tree in the memory of a running member. */
   SnapshotAwareTree getTree(int index) {
+    return getPeer(index).getTree();
+  }
+
+  GuardedPeer getPeer(int index) {
     return Thread.getAllStackTraces().keySet().stream()
         .filter(GuardedPeer.class::isInstance)
         .map(GuardedPeer.class::cast)
         .filter(GuardedPeer::isRunning)
         .filter(peer -> peer.getFiles().getSnapDir().toPath().startsWith(getDirectory(index)))
         .findAny()
-        .orElseThrow()
-        .getTree();
+        .orElseThrow();
   }
 
   void waitUntilUnready(int index, String expectedText) {
@@ -337,11 +358,22 @@ final class TestEnsemble implements AutoCloseable {
             List.of(expectedNames)::equals);
   }
 
-  /** Reads through that member alone. */
+  /** Reads that member's own tree, once it has applied what its leader had committed. */
   boolean hasRecord(int index, String path) {
     try (ZooKeeperStore memberStore = createStore(List.of(addresses.get(index)))) {
-      return callUntilDefinite(_ -> memberStore.read(path)).isPresent();
+      callUntilDefinite(_ -> memberStore.read(path));
     }
+    return await()
+            .atMost(TIMEOUT)
+            .pollDelay(Duration.ZERO)
+            .ignoreException(NoSuchElementException.class)
+            .until(
+                () -> getTree(index),
+                tree ->
+                    isServing(index)
+                        && tree.getTreeDigest() == getTree(findLeader()).getTreeDigest())
+            .getNode(path)
+        != null;
   }
 
   <T> T callAdmin(Function<CoordinatorAdmin, CompletableFuture<T>> operation) {
@@ -413,10 +445,11 @@ final class TestEnsemble implements AutoCloseable {
     return getDirectory(index).resolve(DiskEpochFile.FILE_NAME);
   }
 
-  private ZooKeeperStore createStore(List<Address> memberAddresses) {
-    // With this interval, a slow fsync on the test machine makes no outcome unknown.
+  ZooKeeperStore createStore(List<Address> memberAddresses) {
+    List<Address> members = List.copyOf(memberAddresses);
+    // With this timeout, a slow fsync on the test machine makes no outcome unknown.
     return new ZooKeeperStore(
-        getClientEnvironment(), List.copyOf(memberAddresses), Duration.ofSeconds(2));
+        getClientEnvironment(), getClientTransport(), () -> members, Duration.ofSeconds(20));
   }
 
   private String queryStatus(int index) {

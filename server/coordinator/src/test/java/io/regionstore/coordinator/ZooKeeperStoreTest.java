@@ -2,13 +2,10 @@ package io.regionstore.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.CoordinationStore.VersionedRecord;
 import io.regionstore.coordination.CoordinatorSettings;
-import io.regionstore.coordination.SessionProvider;
-import io.regionstore.coordination.ZooKeeperSession;
 import io.regionstore.coordination.ZooKeeperStore;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
@@ -19,13 +16,12 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -129,62 +125,55 @@ class ZooKeeperStoreTest {
   }
 
   @Test
-  void commitsABarrierThroughTheQuorumBeforeEachRead() {
+  void readsWithoutTransactions() {
+    assertResult(store -> store.read("/absent"), Optional.empty());
     long initialZxid = ensemble.getLeaderZxid();
     for (int round = 0; round < 10; round++) {
       assertResult(store -> store.read("/absent"), Optional.empty());
       assertResult(store -> store.listChildren("/absent"), List.of());
     }
-    await().until(() -> ensemble.getLeaderZxid() >= initialZxid + 20);
+    // A follower that lags or responds late causes a transaction.
+    assertThat(ensemble.getLeaderZxid()).isLessThan(initialZxid + 20);
   }
 
   @Test
   void leavesAMemberThatAcceptsConnectionsAndNeverResponds() throws IOException {
     try (var unresponsiveMember = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
-      var unresponsiveAddress = new Address("127.0.0.1", unresponsiveMember.getLocalPort());
-      // The first member is chosen at random, so one of 20 stores almost surely starts at each.
-      List<ZooKeeperStore> stores =
-          Stream.generate(
-                  () -> connect(List.of(unresponsiveAddress, ensemble.getAddresses().getFirst())))
-              .limit(20)
-              .toList();
-      assertResult(
-          _ ->
-              Futures.collectAll(
-                  stores.stream().map(store -> store.listChildren("/absent")).toList()),
-          Collections.nCopies(stores.size(), List.of()));
-      stores.forEach(ZooKeeperStore::close);
+      var unresponsiveAddress =
+          new Address(
+              "127.0.0.1", unresponsiveMember.getLocalPort() - CoordinatorSettings.RPC_PORT_OFFSET);
+      try (ZooKeeperStore store =
+          connect(List.of(unresponsiveAddress, ensemble.getAddresses().getFirst()))) {
+        assertResult(_ -> store.listChildren("/absent"), List.of());
+      }
     }
   }
 
   @Test
-  void replacesAStalledSessionWithoutWaitingForItsTimeout() throws IOException {
-    try (var first = new Relay(ensemble.getAddresses().get(0));
-        var second = new Relay(ensemble.getAddresses().get(1))) {
-      var sessions =
-          new SessionProvider(
+  void reachesLeaderThroughFollowerWithoutWaitingForTimeout() throws IOException {
+    int leaderIndex = ensemble.findLeader();
+    var members = new CopyOnWriteArrayList<Address>();
+    try (var relay = new Relay(ensemble.getAddresses().get(leaderIndex))) {
+      members.add(relay.getAddress());
+      var store =
+          new ZooKeeperStore(
               ensemble.getClientEnvironment(),
-              () -> List.of(first.getAddress(), second.getAddress()),
-              /* checkInterval= */ Duration.ofSeconds(2));
-      ZooKeeperSession stalledSession = ensemble.call(_ -> sessions.awaitSession());
-      ensemble.call(_ -> stalledSession.sendBarrier());
+              ensemble.getClientTransport(),
+              () -> members,
+              Duration.ofMinutes(5));
+      assertResult(_ -> store.create("/relayed", FIRST_VALUE), true);
+      members.add(ensemble.getAddresses().get((leaderIndex + 1) % 3));
 
-      (first.getLastTransferNanos() - second.getLastTransferNanos() > 0 ? first : second)
-          .startPartition();
+      relay.startPartition();
 
-      assertThatThrownBy(() -> ensemble.call(_ -> stalledSession.sendBarrier()))
+      assertThatThrownBy(() -> ensemble.call(_ -> store.compareAndSet("/relayed", 0, SECOND_VALUE)))
           .hasMessageContaining("another member responds sooner");
-      ensemble.call(
-          _ ->
-              sessions
-                  .awaitSession()
-                  .thenCompose(ZooKeeperSession::sendBarrier)
-                  .thenRun(sessions::close));
+      assertResult(_ -> store.compareAndSet("/relayed", 0, SECOND_VALUE), true);
     }
   }
 
   private static ZooKeeperStore connect(List<Address> addresses) {
-    return ZooKeeperStore.connect(ensemble.getClientEnvironment(), addresses);
+    return ensemble.createStore(addresses);
   }
 
   private static <T> void assertResult(

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 
-/** A leader resigns when the lower 32 bits of its zxid are used up, and every read takes one. */
+/** A leader resigns when the lower 32 bits of its zxid are used up. */
 @Isolated
 class ZxidRolloverTest extends EnsembleFixture {
   /** ZooKeeper starts the counter of every epoch at this value. */

@@ -10,6 +10,7 @@ import io.regionstore.monitoring.configuration.ConfigurationStore;
 import io.regionstore.monitoring.configuration.RegisteringStore;
 import io.regionstore.protocol.ConfigurationRecord;
 import io.regionstore.protocol.NodeRelease;
+import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Feature;
 import io.regionstore.runtime.Service;
@@ -48,10 +49,14 @@ final class ConfigurationSource {
   }
 
   /** A coordinator's own list defines its ensemble, so only the other roles follow changes. */
-  CoordinationStore connectStore(Environment environment) {
+  CoordinationStore connectStore(Environment environment, Transport transport) {
     return isCoordinator
-        ? ZooKeeperStore.connect(environment, getSettings().get(CoordinatorSettings.COORDINATORS))
-        : discovery.connectStore(environment);
+        ? new ZooKeeperStore(
+            environment,
+            transport,
+            getSettings().watchValue(CoordinatorSettings.COORDINATORS),
+            ZooKeeperStore.CALL_TIMEOUT)
+        : discovery.connectStore(environment, transport);
   }
 
   ConfigurationReplica getReplica() {

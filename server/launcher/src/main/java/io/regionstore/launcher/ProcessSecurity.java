@@ -101,7 +101,7 @@ final class ProcessSecurity {
     runtime.callWithTls(credential);
     Environment environment = runtime.getEnvironment();
     Settings settings = configurationSource.getSettings();
-    CoordinationStore store = configurationSource.connectStore(environment);
+    CoordinationStore store = configurationSource.connectStore(environment, runtime.getTransport());
     var accessControl = new AccessControl(environment, settings, credential, store);
     if (hasRpcPort) {
       runtime.listenWithTls(address, credential, accessControl::createGuard);

@@ -8,11 +8,13 @@ import io.regionstore.fileservice.disk.ReservingDisk;
 import io.regionstore.fileservice.server.FileServer;
 import io.regionstore.gateway.Gateway;
 import io.regionstore.master.Master;
+import io.regionstore.metadata.MasterRegistry;
 import io.regionstore.monitoring.MeteredTransport;
 import io.regionstore.monitoring.Monitoring;
 import io.regionstore.monitoring.history.ClusterHistory;
 import io.regionstore.monitoring.node.NodeServices;
 import io.regionstore.regionserver.ShardedRegionServer;
+import io.regionstore.rpc.Address;
 import io.regionstore.rpc.NettyRuntime;
 import io.regionstore.rpc.NettyShard;
 import io.regionstore.runtime.Disk;
@@ -55,15 +57,7 @@ record RoleFactory(
                   history);
           case FILE_SERVER -> createFileServer(createBoundContext(shard));
           case GATEWAY -> createGateway(shard, accessControl, metricSources);
-          case COORDINATOR ->
-              new Coordinator(
-                  configuration.name(),
-                  settings,
-                  configuration.address(),
-                  configuration.dataDirectory(),
-                  shard.environment(),
-                  shard.transport(),
-                  hooks.createDiskHook());
+          case COORDINATOR -> createCoordinator(shard, settings);
         };
     accessControl.ifPresent(control -> ProcessSecurity.connectService(service, control));
     metricSources.add(
@@ -79,6 +73,25 @@ record RoleFactory(
         service,
         history,
         metricSources);
+  }
+
+  private Coordinator createCoordinator(Shard shard, Settings settings) {
+    var coordinator =
+        new Coordinator(
+            configuration.name(),
+            settings,
+            configuration.address(),
+            configuration.dataDirectory(),
+            shard.environment(),
+            shard.transport(),
+            hooks.createDiskHook());
+    coordinator.setMasterHostSupplier(
+        () ->
+            coordinator
+                .findLocalValue(MasterRegistry.PATH)
+                .map(MasterRegistry::parseRecord)
+                .map(master -> Address.parse(master.getAddress()).host()));
+    return coordinator;
   }
 
   private static Master createMaster(ProcessContext context) {
@@ -171,7 +184,9 @@ record RoleFactory(
         shard.transport(),
         configurationSource.wrapStore(
             shard.index(),
-            hooks.wrapCoordinationStore(configurationSource.connectStore(shard.environment()))),
+            hooks.wrapCoordinationStore(
+                configurationSource.connectStore(
+                    shard.environment(), runtime.getShards().get(shard.index()).getTransport()))),
         configurationSource.getReplica().getFeatures());
   }
 

@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
  * log, not this record, that stops a deposed master. Every call makes one attempt.
  */
 public final class MasterRegistry {
-  private static final String PATH = "/master";
+  public static final String PATH = "/master";
 
   private final CoordinationStore store;
 
@@ -19,14 +19,13 @@ public final class MasterRegistry {
     this.store = store;
   }
 
+  public static MasterRecord parseRecord(byte[] value) {
+    return StoredMessages.parse(MasterRecord.parser(), value, PATH);
+  }
+
   /** Returns the newest claim, or nothing in a new cluster. */
   public CompletableFuture<Optional<MasterRecord>> read() {
-    return store
-        .read(PATH)
-        .thenApply(
-            stored ->
-                stored.map(
-                    record -> StoredMessages.parse(MasterRecord.parser(), record.value(), PATH)));
+    return store.read(PATH).thenApply(stored -> stored.map(record -> parseRecord(record.value())));
   }
 
   /** Stores {@code claim} if its term follows the stored one; the first term is 1. */
