@@ -33,7 +33,7 @@ public record AotCache(Path directory) {
   private static final Duration EXIT_TIMEOUT = Duration.ofMinutes(5);
 
   /** The optimizing compiler takes a method after 5,000 to 15,000 calls. */
-  private static final int TRAINING_STEP_COUNT = 600;
+  private static final int TRAINING_STEP_COUNT = 500;
 
   /** Returns the cache of this program, which may not be recorded. Empty if it runs from no jar. */
   public static Optional<AotCache> findCache() {

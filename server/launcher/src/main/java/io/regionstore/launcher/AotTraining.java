@@ -26,6 +26,8 @@ final class AotTraining {
   private static final String LOST_REGION_SERVER = "region-server-2";
   private static final String LOST_FILE_SERVER = "file-server-3";
 
+  private static final int BACKLOG_BATCH_COUNT = 800;
+
   /** On busy CPUs, a failover can take longer than the default timeout. */
   private static final Duration OPERATION_TIMEOUT = Duration.ofMinutes(2);
 
@@ -63,10 +65,13 @@ final class AotTraining {
       workload.runSteps(stepCount, () -> moveNextRegion(admin));
 
       List<String> lostNames = selectLostNames(client.getAdmin().getClusterStatus().masterName());
-      workload.sendRequests(stepCount / 4); // The successor replays these rows.
+      workload.sendRequests(BACKLOG_BATCH_COUNT).join(); // The successor recovers these rows.
+      cluster.signalProcess(LOST_REGION_SERVER, Signal.STOP);
+      CompletableFuture<Void> backlog = workload.sendRequests(BACKLOG_BATCH_COUNT);
       for (String name : lostNames) {
         cluster.signalProcess(name, Signal.KILL);
       }
+      backlog.join();
       workload.runSteps(stepCount, Futures::completedVoid);
       for (String name : List.of(LOST_FILE_SERVER, LOST_REGION_SERVER)) {
         cluster.startProcess(name);

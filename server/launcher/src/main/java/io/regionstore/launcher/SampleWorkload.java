@@ -88,24 +88,22 @@ final class SampleWorkload {
                 .thenCompose(_ -> regionMover.get())
                 .thenCompose(_ -> admin.flushTable(TABLE));
       }
-      sendRequests(1);
+      waiter.accept(sendRequests(1 + random.nextInt(MAX_BATCHES_PER_STEP)));
     }
     waiter.accept(transition.thenCompose(_ -> admin.compactTable(TABLE)));
     return readRowCount.sum();
   }
 
-  /** As {@link #runSteps}, without splits, moves and flushes. */
-  void sendRequests(int stepCount) {
-    for (int step = 0; step < stepCount; step++) {
-      var requests = new ArrayList<CompletableFuture<Void>>();
-      for (int count = random.nextInt(MAX_BATCHES_PER_STEP); count >= 0; count--) {
-        requests.add(writeBatch());
-        for (int index = 0; index < READS_PER_BATCH; index++) {
-          requests.add(readRows().thenAccept(rows -> readRowCount.add(rows.size())));
-        }
+  /** Sends {@code batchCount} batches with their reads, all at once. */
+  CompletableFuture<Void> sendRequests(int batchCount) {
+    var requests = new ArrayList<CompletableFuture<Void>>();
+    for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {
+      requests.add(writeBatch());
+      for (int index = 0; index < READS_PER_BATCH; index++) {
+        requests.add(readRows().thenAccept(rows -> readRowCount.add(rows.size())));
       }
-      waiter.accept(Futures.awaitAll(requests));
     }
+    return Futures.awaitAll(requests);
   }
 
   private CompletableFuture<Void> writeBatch() {
@@ -134,7 +132,7 @@ final class SampleWorkload {
 
   private CompletableFuture<List<Row>> readRows() {
     Scan series = Scan.forPrefix(createPrefix(random.nextInt(SERIES_COUNT)));
-    int maxRowCount = 1 + random.nextInt(32);
+    int maxRowCount = 1 + random.nextInt(random.nextInt(32) == 0 ? 1_000 : 32);
     return switch (random.nextInt(8)) {
       case 0, 1 ->
           table

@@ -76,6 +76,7 @@ public final class ServerProcess {
     Settings settings = configuration.settings();
     LoggingConfigurator.setLevel(settings.get(ServerSettings.LOG_LEVEL));
     checkHeapSize(configuration);
+    CompilerPriority.applyNiceValue();
     if (configuration.role().hostsRegions()) {
       Codec.loadLibraries();
     }

@@ -41,6 +41,12 @@ final class SystemCalls {
     return callFunction("getpriority", List.of(JAVA_INT, JAVA_INT), PRIO_PROCESS, threadId);
   }
 
+  /** Does nothing if that would raise the priority without the privilege. */
+  static void setNiceValue(int threadId, int niceValue) {
+    callFunction(
+        "setpriority", List.of(JAVA_INT, JAVA_INT, JAVA_INT), PRIO_PROCESS, threadId, niceValue);
+  }
+
   /**
    * Returns {@code CLOCK_BOOTTIME}, which includes suspends, or {@link System#nanoTime} if the
    * kernel rejects that clock. A container can emulate {@code /proc/uptime} by the wall clock.
