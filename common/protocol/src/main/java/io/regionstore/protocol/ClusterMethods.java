@@ -1,5 +1,6 @@
 package io.regionstore.protocol;
 
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UInt64Value;
@@ -26,6 +27,8 @@ public final class ClusterMethods {
   // Served by region servers.
   public static final RpcMethod<HeartbeatRequest, HeartbeatResponse> HEARTBEAT =
       defineMethod(210, "Heartbeat", HeartbeatRequest.parser(), HeartbeatResponse.parser());
+  public static final RpcMethod<ProbePeerRequest, BoolValue> PROBE_PEER =
+      defineMethod(292, "ProbePeer", ProbePeerRequest.parser(), BoolValue.parser());
   public static final RpcMethod<OpenRegionsRequest, Empty> OPEN_REGIONS =
       defineMethod(211, "OpenRegions", OpenRegionsRequest.parser(), Empty.parser());
   public static final RpcMethod<ReleaseRegionRequest, Empty> RELEASE_REGION =

@@ -17,10 +17,10 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class ExternalPauseMeter {
   /** A pause is underestimated by up to this much. */
-  static final Duration SAMPLE_INTERVAL = Duration.ofMillis(50);
+  static final Duration SAMPLE_INTERVAL = Duration.ofMillis(20);
 
   /** The threads of a loaded process need time to reach a safepoint, which no counter includes. */
-  private static final Duration MIN_PAUSE = Duration.ofMillis(50);
+  private static final Duration MIN_PAUSE = Duration.ofMillis(45);
 
   /** Its second field is the thread's time on a run queue, in nanoseconds. */
   private static final Path SCHEDULER_STATISTICS_PATH = Path.of("/proc/thread-self/schedstat");

@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -23,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,9 @@ public final class NettyRuntime implements AutoCloseable {
   private final Executor resolverExecutor;
   private final List<Channel> listeningChannels = new CopyOnWriteArrayList<>();
   private final List<NettyShard> shards = new CopyOnWriteArrayList<>();
+
+  /** Responds to {@link LivenessProbe}, and is not among {@link #shards}. */
+  private volatile @Nullable NettyShard livenessShard;
 
   // The parts of shard 0, which accepts the connections.
   private final Sockets sockets;
@@ -107,13 +112,26 @@ public final class NettyRuntime implements AutoCloseable {
    * must precede {@link #listen}, {@link #listenWithTls} and {@link #callWithTls}.
    */
   public void addShard() {
-    String namePrefix = "shard-" + shards.size() + "-" + threadNamePrefix;
+    shards.add(createShard("shard-" + shards.size() + "-" + threadNamePrefix));
+  }
+
+  /** Starts the thread that responds to {@link LivenessProbe}. It must precede {@link #listen}. */
+  public void serveLivenessProbes() {
+    NettyShard shard = createShard("liveness-" + threadNamePrefix);
+    shard.getTransport().serve(LivenessProbe.METHOD, CompletableFuture::completedFuture);
+    livenessShard = shard;
+  }
+
+  private List<NettyShard> listLoopOwners() {
+    return Stream.concat(shards.stream(), Stream.ofNullable(livenessShard)).toList();
+  }
+
+  private NettyShard createShard(String namePrefix) {
     var shardSockets = new Sockets(namePrefix);
     NettyEnvironment shardEnvironment =
         environment.createShardEnvironment(
             shardSockets.getLoop(), createPool("log-" + namePrefix, 1, Thread.NORM_PRIORITY));
-    shards.add(
-        new NettyShard(shardSockets, shardEnvironment, resolverExecutor, maxConnectionCount));
+    return new NettyShard(shardSockets, shardEnvironment, resolverExecutor, maxConnectionCount);
   }
 
   /** Returns the shards in index order. The other getters return the parts of shard 0. */
@@ -177,7 +195,10 @@ public final class NettyRuntime implements AutoCloseable {
 
   /** A caller may know a {@code shardIndex} of an earlier process that had more shards. */
   private RpcServer selectServer(int shardIndex) {
-    return shards.get(Math.floorMod(shardIndex, shards.size())).server;
+    NettyShard responder = livenessShard;
+    return shardIndex == LivenessProbe.SHARD_INDEX && responder != null
+        ? responder.server
+        : shards.get(Math.floorMod(shardIndex, shards.size())).server;
   }
 
   private void bindPort(Address address, @Nullable ServerTls tls) {
@@ -209,7 +230,7 @@ public final class NettyRuntime implements AutoCloseable {
     for (Channel channel : listeningChannels) {
       channel.close().awaitUninterruptibly(Sockets.CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
-    for (NettyShard shard : shards) {
+    for (NettyShard shard : listLoopOwners()) {
       shard
           .sockets
           .getLoop()
@@ -225,10 +246,10 @@ public final class NettyRuntime implements AutoCloseable {
   @Override
   public void close() {
     if (!isClosed.getAndSet(true)) {
-      shards.forEach(shard -> shard.sockets.getLoop().execute(() -> closeShard(shard)));
+      listLoopOwners().forEach(shard -> shard.sockets.getLoop().execute(() -> closeShard(shard)));
     }
     if (shards.stream().noneMatch(shard -> shard.sockets.getLoop().inEventLoop())) {
-      for (NettyShard shard : shards) {
+      for (NettyShard shard : listLoopOwners()) {
         shard
             .sockets
             .getLoop()

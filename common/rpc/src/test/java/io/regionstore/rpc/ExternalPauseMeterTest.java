@@ -1,10 +1,8 @@
 package io.regionstore.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.OptionalLong;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,7 +28,6 @@ class ExternalPauseMeterTest {
 
   /** See journal/repeatedly-paused-server-keeps-busy-region.md. */
   @Test
-  @Tag("expected-failure")
   void countsPausesOf65MillisInEvery90() {
     long pauseNanos = 65 * NANOS_PER_MILLI;
     long periodNanos = 90 * NANOS_PER_MILLI;
@@ -43,8 +40,7 @@ class ExternalPauseMeterTest {
     }
     double pauseShare = (double) meter.getPauseNanos() / nowNanos;
 
-    assertThatThrownBy(() -> assertThat(pauseShare).isGreaterThan(0.25))
-        .isInstanceOf(AssertionError.class);
+    assertThat(pauseShare).isGreaterThan(0.25);
   }
 
   @Test

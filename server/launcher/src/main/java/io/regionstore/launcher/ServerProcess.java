@@ -90,6 +90,9 @@ public final class ServerProcess {
       KernelBootClock.open().ifPresent(runtime::setBootClock);
     }
     IntStream.range(1, selectShardCount(configuration)).forEach(_ -> runtime.addShard());
+    if (configuration.role().hostsRegions()) {
+      runtime.serveLivenessProbes();
+    }
     NodeIdentity identity = createIdentity(configuration);
     var configurationSource = new ConfigurationSource(configuration, ServerProcess::haltWithError);
     // Binding comes first, so that a second process with this configuration touches no data.

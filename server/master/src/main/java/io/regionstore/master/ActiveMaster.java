@@ -17,7 +17,6 @@ import io.regionstore.master.membership.FailoverProbes;
 import io.regionstore.master.membership.MapPublisher;
 import io.regionstore.master.membership.PolicyPropagator;
 import io.regionstore.master.membership.ServerMonitor;
-import io.regionstore.master.membership.StalledDrainDetector;
 import io.regionstore.master.recovery.Reconciler;
 import io.regionstore.master.recovery.ServerRecovery;
 import io.regionstore.master.recovery.SplitResolver;
@@ -42,7 +41,6 @@ import io.regionstore.master.table.RegionAdmin;
 import io.regionstore.master.table.TableAdmin;
 import io.regionstore.master.table.UndoExpirer;
 import io.regionstore.master.table.UndoSnapshots;
-import io.regionstore.master.term.MasterSettings;
 import io.regionstore.master.term.MasterTerm;
 import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.ClusterStatus;
@@ -54,13 +52,10 @@ import io.regionstore.protocol.LocateResponse;
 import io.regionstore.runtime.Failpoint;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The components of one term, once it owns the metadata region and has loaded its rows. */
 final class ActiveMaster {
-  /** Replays can saturate the file servers of this log, and a failover would only delay them. */
-  private static final int REPLAY_STALL_FACTOR = 5;
 
   final MasterTerm term;
   final FileServiceClient fileService;
@@ -68,6 +63,7 @@ final class ActiveMaster {
   final MetadataFeed feed;
   final GrowthLimiter growthLimiter;
   final ServerMonitor monitor;
+  final LeaderHealth health;
   final PolicyPropagator policyPropagator;
   final ClockVoters clockVoters;
   final ClusterClock clock;
@@ -107,11 +103,12 @@ final class ActiveMaster {
     clockVoters = new ClockVoters(term, store, fileService);
     clock = new ClusterClock(term, store, clockVoters, fileService::hasOnlyMetadataReserve);
     growthLimiter = new GrowthLimiter(term.getHeapBytes(), store.getState());
-    monitor = new ServerMonitor(term, store, publisher, clock, clockVoters, growthLimiter);
+    monitor = new ServerMonitor(term, store, publisher, clock, clockVoters, growthLimiter, probes);
     policyPropagator = new PolicyPropagator(term, store, monitor, policyRefresher);
     var reconciler = new Reconciler(term, store, monitor, logService);
     var priorities = new TakeoverPriorities(store.getState(), monitor.getLocatedRegionIds());
     recovery = new ServerRecovery(term, store, monitor, logService, reconciler, priorities);
+    health = new LeaderHealth(term, fileService.getDirectory(), metadataRegion, monitor, recovery);
     balancer = new Balancer(term, store.getState(), monitor);
     var splitResolver = new SplitResolver(term, store, priorities);
     List<MetadataStore> stores = List.of(store, metadataRegion.getRootStore());
@@ -147,10 +144,10 @@ final class ActiveMaster {
     new GarbageCollector(term, store, fileService, logService).start();
     clock.start();
     recovery.start();
-    monitor.start(probes);
+    monitor.start();
     reconciler.start();
     balancer.start();
-    new StalledDrainDetector(term, store.getState(), monitor, fileService, logService).start();
+
     merges.start(clock);
     splitResolver.start();
     new OrphanSweeper(term, stores, references, fileService, logService).start();
@@ -203,50 +200,6 @@ final class ActiveMaster {
                     .setLiveFileServerCount(fileService.getLiveFileServerCount())
                     .setGarbageFileCount(checker.countGarbage())
                     .build());
-  }
-
-  /**
-   * Returns what a standby adds to its timeout. The commits of a bulk takeover can saturate the
-   * event loop, and a successor would load all metadata only to continue them.
-   */
-  Duration getTimeoutExtension() {
-    return monitor.getReplayPeriod().isBulkTakeoverActive()
-        ? getRecoveryExtension()
-        : Duration.ZERO;
-  }
-
-  private Duration getRecoveryExtension() {
-    return term.getSetting(MasterSettings.FAILURE_TIMEOUT).multipliedBy(REPLAY_STALL_FACTOR - 1);
-  }
-
-  /** Returns the reason why another process may be a better master, if there is one. */
-  Optional<String> findHealthCheckFailure() {
-    Duration timeout =
-        term.getSetting(MasterSettings.FAILURE_TIMEOUT)
-            .multipliedBy(monitor.getReplayPeriod().isActive() ? REPLAY_STALL_FACTOR : 1)
-            .plus(monitor.computeSharedPauseMargin());
-    if (metadataRegion.getLogStallDuration().compareTo(timeout) > 0
-        && !monitor.isDiskStallShared()
-        && (2 * monitor.listAssignableServers().size() > monitor.listJoinedServers().size()
-            || monitor.isMasterPartitioned())) {
-      return Optional.of("its log is stalled while other logs progress");
-    }
-    if (recovery.isFenceBlockedByPartition(fileService.getLiveFileServerCount())
-        && doesStandbyReachUnreachableFileServer()) {
-      return Optional.of(
-          "it cannot fence a log, and reaches fewer file servers than other servers");
-    }
-    // After a restart, the only joined servers are incarnations that no longer exist.
-    Duration extension =
-        monitor.isClusterStarting() ? getRecoveryExtension() : getTimeoutExtension();
-    return monitor.areAllServersUnresponsive(extension)
-        ? Optional.of("it reaches no region server")
-        : Optional.empty();
-  }
-
-  private boolean doesStandbyReachUnreachableFileServer() {
-    List<String> ownMissedNames = fileService.getDirectory().listMissedServerNames();
-    return monitor.getStandbyReports().hasReport(names -> !names.containsAll(ownMissedNames));
   }
 
   private LocateResponse lookUpLocations(LocateRequest request) {

@@ -2,11 +2,8 @@ package io.regionstore.master;
 
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.client.FileServiceClient;
-import io.regionstore.fileservice.client.RemoteServer;
 import io.regionstore.master.membership.FailoverProbes;
-import io.regionstore.master.membership.FailoverProbes.LeaderReport;
 import io.regionstore.master.membership.FailureDetector;
-import io.regionstore.master.store.ServerRecord;
 import io.regionstore.master.store.WatchRequest;
 import io.regionstore.master.term.MasterSettings;
 import io.regionstore.metadata.MasterRegistry;
@@ -20,16 +17,14 @@ import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A standby's probes of the leader of one term. The leader has failed when it refuses a probe's
- * connection, or is unresponsive while the file servers respond: a standby that is itself cut off
- * would depose a healthy leader and then fail to activate. A standby with an invalid certificate
- * cannot open connections, so it counts only a refusal. Any other also succeeds a leader that
- * requests it.
+ * connection, or the {@link FailureDetector} finds so while the file servers respond: a standby
+ * that is itself cut off would depose a healthy leader and then fail to activate. A standby with an
+ * invalid certificate cannot open connections, so it counts only a refusal. Any other also succeeds
+ * a leader that requests it.
  */
 final class LeaderWatch {
   /** A master is busiest just after its activation, and is then most easily taken for dead. */
@@ -54,23 +49,18 @@ final class LeaderWatch {
 
   private final ProcessContext context;
   private final EventLoop loop;
-  private final FileServiceClient fileService;
-  private final MasterRecord leader;
+  private final FailoverProbes probes;
+  private final FailureDetector detector;
+  private final Address leaderAddress;
   private final Listener listener;
   private final Duration probeInterval;
   private final CompletableFuture<FailoverProbes> failed = new CompletableFuture<>();
-  private FailureDetector detector;
-  private List<ServerRecord> servers = List.of();
-  private LeaderReport leaderReport = LeaderReport.EMPTY;
+
   private CompletableFuture<?> coordinatorCheck = Futures.completedVoid();
   private long activeResponseCount;
-  private boolean isResponseDue;
-  private boolean isUnresponsive;
+  private boolean isLeaderWaitingForFileServers;
   private boolean hasRejectedProbe;
   private boolean needsSuccessor;
-
-  /** Exists while the leader is suspect: from its first missed probe until its next response. */
-  private @Nullable FailoverProbes failoverProbes;
 
   private LeaderWatch(
       ProcessContext context,
@@ -78,18 +68,16 @@ final class LeaderWatch {
       MasterRecord leader,
       Listener listener) {
     this.context = context;
-    this.fileService = fileService;
-    this.leader = leader;
+    probes = new FailoverProbes(context, fileService);
+    leaderAddress = Address.parse(leader.getAddress());
     this.listener = listener;
     loop = context.environment().getEventLoop();
     probeInterval = context.settings().get(MasterSettings.HEARTBEAT_INTERVAL);
-    detector = createDetector();
+    detector = probes.getDetector();
+    detector.setListener(new DetectorListener());
   }
 
-  /**
-   * Completes when {@code leader} has failed, or {@code listener} has stopped. The caller must stop
-   * the resulting probes.
-   */
+  /** Completes when {@code leader} has failed, or {@code listener} has stopped. */
   static CompletableFuture<FailoverProbes> awaitFailure(
       ProcessContext context,
       FileServiceClient fileService,
@@ -97,36 +85,39 @@ final class LeaderWatch {
       Listener listener) {
     var watch = new LeaderWatch(context, fileService, leader, listener);
     watch.runRound();
-    return watch.failed;
+    return watch.failed.whenComplete((_, _) -> watch.detector.removePeer(watch.leaderAddress));
   }
 
   private void runRound() {
     if (listener.isStopped()) {
-      failed.complete(startFailoverProbes());
+      failed.complete(probes);
     }
     if (failed.isDone()) {
       return;
     }
-    isUnresponsive |= !detector.detectFailures(loop.getMonotonicNanos()).isEmpty();
-    if (isResponseDue || needsSuccessor) {
-      startFailoverProbes().probeFileServers();
+    if (detector.isSuspect(leaderAddress) || needsSuccessor || hasRejectedProbe) {
+      probeOtherProcesses();
       reportIfFailed();
+    } else if (isLeaderWaitingForFileServers) {
+      probes.probeFileServers();
+    } else {
+      probes.forgetFileServerProbes();
     }
-    isResponseDue = true;
     loop.schedule(probeInterval, this::runRound);
+    detector.expectResponse(leaderAddress);
     WatchRequest request =
         WatchRequest.newBuilder()
-            .setReportsFileServers(true)
-            .addAllOperationalFileServerNames(
-                fileService.getDirectory().getServers().stream()
-                    .filter(RemoteServer::isOperational)
-                    .map(RemoteServer::getName)
-                    .toList())
+            .addAllOperationalFileServerNames(probes.listReachedFileServerNames())
             .build();
     Futures.handleOutcome(
         callLeader(MasterElection.WATCH_MASTER, request),
         this::processResponse,
         this::processFailure);
+  }
+
+  private void probeOtherProcesses() {
+    probes.probeRegionServers();
+    probes.probeFileServers();
   }
 
   private void processResponse(ClusterInfo clusterInfo) {
@@ -137,32 +128,22 @@ final class LeaderWatch {
     if (isActive && activeResponseCount++ % RESPONSES_PER_SERVER_LISTING == 0) {
       var _ =
           callLeader(MasterElection.LIST_SERVERS, Empty.getDefaultInstance())
-              .thenAccept(list -> servers = list.getServersList());
+              .thenAccept(list -> probes.setRegionServers(list.getServersList()));
     }
-    leaderReport =
-        new LeaderReport(
-            clusterInfo.getUnresponsiveMillisByServerIdMap(), loop.getMonotonicNanos());
+
     listener.handleResponse(
         clusterInfo.toBuilder()
-            .clearUnresponsiveMillisByServerId()
+            .clearIsWaitingForFileServers()
             .clearTimeoutExtensionMillis()
             .clearNeedsSuccessor()
             .build(),
         isActive && activeResponseCount >= STABLE_TERM_DURATION.dividedBy(probeInterval));
-    if (isUnresponsive || !detector.getTimeout().equals(listener.getResponseTimeout())) {
-      detector = createDetector();
-    }
-    detector.recordResponse(leader.getTerm(), /* logStall= */ Duration.ZERO);
-    if (clusterInfo.getTimeoutExtensionMillis() > 0) {
-      detector.extendTimeout(
-          leader.getTerm(), Duration.ofMillis(clusterInfo.getTimeoutExtensionMillis()));
-    }
-    isResponseDue = false;
-    isUnresponsive = false;
+    detector.recordResponse(
+        leaderAddress, Duration.ofMillis(clusterInfo.getTimeoutExtensionMillis()));
+    isLeaderWaitingForFileServers = clusterInfo.getIsWaitingForFileServers();
     needsSuccessor = clusterInfo.getNeedsSuccessor() && listener.hasValidCertificate();
-    if (failoverProbes != null && !needsSuccessor) {
-      failoverProbes.stop();
-      failoverProbes = null;
+    if (needsSuccessor) {
+      probeOtherProcesses();
     }
   }
 
@@ -187,37 +168,40 @@ final class LeaderWatch {
               .thenRun(
                   () -> {
                     if (hasLeaderFailed()) {
-                      failed.complete(startFailoverProbes());
+                      failed.complete(probes);
                     }
                   });
     }
   }
 
   private boolean hasLeaderFailed() {
+    long timeoutFactor =
+        listener
+            .getResponseTimeout()
+            .dividedBy(context.settings().get(MasterSettings.FAILURE_TIMEOUT));
     return hasRejectedProbe
-        || ((isUnresponsive || needsSuccessor)
+        || ((detector.findFailure(leaderAddress, (double) timeoutFactor).isPresent()
+                || needsSuccessor)
             && listener.hasValidCertificate()
-            && failoverProbes != null
-            && failoverProbes.canReachFileServers());
-  }
-
-  /** Returns the running probes, if there are any. */
-  private FailoverProbes startFailoverProbes() {
-    if (failoverProbes == null) {
-      failoverProbes = new FailoverProbes(context, fileService, servers, leaderReport);
-    }
-    return failoverProbes;
+            && probes.canReachFileServers());
   }
 
   private <Q, R> CompletableFuture<R> callLeader(RpcMethod<Q, R> method, Q request) {
     Duration timeout = context.settings().get(MasterSettings.FAILURE_TIMEOUT);
-    return context.transport().call(Address.parse(leader.getAddress()), method, request, timeout);
+    return context.transport().call(leaderAddress, method, request, timeout);
   }
 
-  private FailureDetector createDetector() {
-    var newDetector =
-        new FailureDetector(probeInterval, listener.getResponseTimeout(), loop.getMonotonicNanos());
-    newDetector.addPeer(leader.getTerm(), leader.getAddress(), /* isJoined= */ true);
-    return newDetector;
+  private final class DetectorListener implements FailureDetector.Listener {
+    @Override
+    public void handleSuspicion(Address address) {
+      if (address.equals(leaderAddress) && !failed.isDone()) {
+        probeOtherProcesses();
+      }
+    }
+
+    @Override
+    public void checkFailures() {
+      reportIfFailed();
+    }
   }
 }

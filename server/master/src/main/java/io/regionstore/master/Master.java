@@ -133,6 +133,7 @@ public final class Master implements Service {
                     report ->
                         report.toBuilder()
                             .addAllWarnings(master.clock.listWarnings())
+                            .addAllWarnings(master.monitor.listRelayWarnings())
                             .addAllViolations(master.clock.listViolations())
                             .addAllViolations(master.growthLimiter.listViolations())
                             .build()));

@@ -7,8 +7,6 @@ import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.FileService;
 import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.master.membership.FailoverProbes;
-import io.regionstore.master.membership.FailoverProbes.LeaderReport;
-import io.regionstore.master.membership.InvalidCertificateDetector;
 import io.regionstore.master.standby.MetadataFollower;
 import io.regionstore.master.store.ServerList;
 import io.regionstore.master.store.WatchRequest;
@@ -25,7 +23,6 @@ import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -84,6 +81,11 @@ final class MasterElection {
   private static final int PROGRESSING_ACTIVATION_FACTOR = 10;
 
   private static final int MAX_TIMEOUT_DOUBLINGS = 6;
+
+  /**
+   * Certificates that were issued together expire within this time, and the term then continues.
+   */
+  private static final Duration INVALID_CERTIFICATE_TIMEOUT = Duration.ofSeconds(6);
 
   /** After a pause of this process, the first check can precede the responses that have arrived. */
   private static final int MIN_FAILED_HEALTH_CHECKS = 2;
@@ -265,16 +267,13 @@ final class MasterElection {
     }
     ClusterInfo.Builder response = getClusterInfo().toBuilder();
     if (role instanceof Active(var master)) {
-      master.monitor.getStandbyReports().recordReport(request, master.fileService.getDirectory());
-      response.putAllUnresponsiveMillisByServerId(master.monitor.getUnresponsiveMillisByServerId());
-      response.setTimeoutExtensionMillis((int) master.getTimeoutExtension().toMillis());
+      master.health.recordStandbyReport(request);
+      response.setIsWaitingForFileServers(master.health.isWaitingForFileServers());
+      response.setTimeoutExtensionMillis((int) master.health.getTimeoutExtension().toMillis());
       response.setNeedsSuccessor(
           isHandingOver
-              || (hasElapsed(
-                      lastValidCertificateNanos, InvalidCertificateDetector.INVALIDITY_TIMEOUT)
-                  && InvalidCertificateDetector.canTakeOver(
-                      master.monitor.listAssignableServers(),
-                      master.fileService.getDirectory().getServers())));
+              || (hasElapsed(lastValidCertificateNanos, INVALID_CERTIFICATE_TIMEOUT)
+                  && master.monitor.canServeWithNewConnections()));
     }
     return completedFuture(response.build());
   }
@@ -299,9 +298,7 @@ final class MasterElection {
     var fileService = new FileServiceClient(context, /* isMetadata= */ true);
     long termNumber = leader.map(MasterRecord::getTerm).orElse(0L) + 1;
     return awaitFailure(leader, fileService)
-        .thenCompose(
-            probes ->
-                claimTerm(termNumber, fileService, probes).whenComplete((_, _) -> probes.stop()))
+        .thenCompose(probes -> claimTerm(termNumber, fileService, probes))
         .whenComplete((_, _) -> fileService.close());
   }
 
@@ -313,7 +310,7 @@ final class MasterElection {
     }
     // No term, an earlier term of this process, or one of an earlier process at its address.
     return (timeoutDoublings == 0 ? Futures.completedVoid() : Futures.sleep(loop, HANDOVER_DELAY))
-        .thenApply(_ -> new FailoverProbes(context, fileService, List.of(), LeaderReport.EMPTY));
+        .thenApply(_ -> new FailoverProbes(context, fileService));
   }
 
   private CompletableFuture<Void> claimTerm(
@@ -362,7 +359,7 @@ final class MasterElection {
                 master -> {
                   LOGGER.info(
                       "{} is the active master of term {}", context.name(), term.getNumber());
-                  probes.stop();
+
                   activationListener.accept(master);
                   changeRole(new Active(master));
                 }),
@@ -418,7 +415,7 @@ final class MasterElection {
                 maxActivationTime.multipliedBy(PROGRESSING_ACTIVATION_FACTOR)))) {
       return Optional.of("the activation has not finished");
     }
-    return role instanceof Active(var master) ? master.findHealthCheckFailure() : Optional.empty();
+    return role instanceof Active(var master) ? master.health.findFailure() : Optional.empty();
   }
 
   private boolean hasElapsed(long startNanos, Duration duration) {

@@ -25,6 +25,7 @@ import io.regionstore.protocol.TableSchema;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.Futures;
 import io.regionstore.simulation.NetworkRule;
+import io.regionstore.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The batching and paging that many regions need. */
@@ -180,6 +182,48 @@ class LargeClusterTest {
                     TestCluster.TIMEOUT));
     assertThat(locations.getLocations(0).getAddress())
         .isEqualTo(TestCluster.getAddress("server-1").toString());
+  }
+
+  @Test
+  void givesLocationsOnlyToAdvertisedServers() {
+    var cluster = new TestCluster(1, 66, Map.of(MasterSettings.BALANCER_ENABLED.key(), "false"));
+    cluster.createTable(66);
+    cluster.start("server-66");
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    cluster.writeRows(660);
+    assertThat(countLookupHops(cluster, "server-66")).isEqualTo(2);
+
+    Stream.of("server-0", "server-1", "server-2")
+        .map(cluster::getProcess)
+        .forEach(SimulatedProcess::kill);
+    cluster.getActiveMaster().kill();
+    cluster.assertRows(660);
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(countLookupHops(cluster, "server-66")).isEqualTo(1);
+  }
+
+  /** A server without locations forwards a lookup to the master. */
+  private static int countLookupHops(TestCluster cluster, String serverName) {
+    NetworkRule lookups = countRequests(cluster, DataMethods.LOCATE);
+    var lookup =
+        LocateRequest.newBuilder()
+            .setTableName(TestCluster.TABLE_NAME)
+            .setMaxLocationCount(100)
+            .build();
+    LocateResponse response =
+        cluster.await(
+            cluster
+                .client
+                .transport()
+                .call(
+                    TestCluster.getAddress(serverName),
+                    DataMethods.LOCATE,
+                    lookup,
+                    TestCluster.TIMEOUT));
+    assertThat(response.getLocationsList()).hasSize(66);
+    lookups.remove();
+    return lookups.getMatchCount();
   }
 
   private static NetworkRule countHeartbeats(TestCluster cluster, String serverName) {

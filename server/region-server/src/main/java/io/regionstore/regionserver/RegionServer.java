@@ -8,6 +8,7 @@ import io.regionstore.coordination.PolicyRefresher;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.coordination.WallClockService;
 import io.regionstore.fileservice.client.FileServiceClient;
+import io.regionstore.fileservice.client.RemoteServer;
 import io.regionstore.log.LogService;
 import io.regionstore.log.ReplicatedLogService;
 import io.regionstore.log.WriteAheadLog;
@@ -20,7 +21,6 @@ import io.regionstore.protocol.ConfigurationRecord;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.HeartbeatRequest;
-import io.regionstore.protocol.HeartbeatResponse;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.LocateResponse;
 import io.regionstore.protocol.NodeMethods;
@@ -28,6 +28,9 @@ import io.regionstore.protocol.OpenRegionsRequest;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegisterRequest;
 import io.regionstore.protocol.RequestReport;
+import io.regionstore.protocol.ShardHeartbeat;
+import io.regionstore.protocol.ShardReport;
+import io.regionstore.protocol.ShardStatus;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.region.RegionHost;
 import io.regionstore.region.core.ProcessBudgets;
@@ -101,6 +104,7 @@ public final class RegionServer implements Service {
   private final LogService logService;
   private final MasterConnection master;
   private final ClusterReplica cluster;
+  private final HeartbeatResponder heartbeatResponder;
   private final RateLimiter rateLimiter;
   private final TrafficGate trafficGate;
   private final OutageProbe coordinationProbe;
@@ -125,14 +129,21 @@ public final class RegionServer implements Service {
 
   /** Creates the only shard of {@code process}. */
   public RegionServer(ProcessContext process) {
-    this(process, new ProcessBudgets(), new RateLimiter(), new TableLabels());
+    this(
+        process,
+        new ProcessBudgets(),
+        new RateLimiter(),
+        new TableLabels(),
+        new HeartbeatResponder(process));
   }
 
   RegionServer(
       ProcessContext process,
       ProcessBudgets processBudgets,
       RateLimiter rateLimiter,
-      TableLabels tableLabels) {
+      TableLabels tableLabels,
+      HeartbeatResponder heartbeatResponder) {
+    this.heartbeatResponder = heartbeatResponder;
     this.rateLimiter = rateLimiter;
     this.processBudgets = processBudgets;
     this.process = process;
@@ -143,10 +154,11 @@ public final class RegionServer implements Service {
     master = new MasterConnection(process);
     coordinationProbe = new OutageProbe(process.environment().getEventLoop());
     masterProbe = new OutageProbe(process.environment().getEventLoop());
-    cluster = new ClusterReplica(process.environment());
+    cluster = new ClusterReplica(process.environment(), heartbeatResponder.getMap());
     trafficGate =
         new TrafficGate(
             process.environment().getEventLoop(), rateLimiter, tableLabels, this::findTableName);
+    heartbeatResponder.addShard(process, this::respondToHeartbeat);
   }
 
   @Override
@@ -167,7 +179,9 @@ public final class RegionServer implements Service {
     serveWithLimits(DataMethods.GET, CallAccounting.GET, RegionHost::get);
     serveWithLimits(DataMethods.SCAN, CallAccounting.SCAN, RegionHost::scan);
     serveWithLimits(DataMethods.MULTI_SCAN, CallAccounting.MULTI_SCAN, RegionHost::scanRanges);
-    transport.serve(ClusterMethods.HEARTBEAT, this::respondToHeartbeat);
+    if (process.address().shardIndex() == 0) {
+      heartbeatResponder.start();
+    }
     transport.serve(
         ClusterMethods.REFRESH_POLICY, serverId -> replyEmpty(refreshPolicy(serverId.getValue())));
     transport.serve(ClusterMethods.OPEN_REGIONS, request -> replyEmpty(openRegions(request)));
@@ -321,7 +335,7 @@ public final class RegionServer implements Service {
   }
 
   private boolean hasJoined() {
-    return membership instanceof Joined && cluster.getMapVersion() > 0;
+    return membership instanceof Joined && cluster.hasMap();
   }
 
   @Override
@@ -413,44 +427,35 @@ public final class RegionServer implements Service {
         "Rejoining the cluster");
   }
 
-  private CompletableFuture<HeartbeatResponse> respondToHeartbeat(HeartbeatRequest request) {
-    Joined incarnation = getIncarnation(request.getServerId());
-    CompletableFuture<Void> applied = cluster.applyHeartbeat(request);
-    isInSlowStart &= request.getIsInSlowStart();
-    master.observeMaster(
-        request.getMasterTerm(), request.getMapUpdate().getClusterInfo().getMasterAddress());
-    return applied.thenApply(
-        _ -> {
-          // The incarnation may have changed while a snapshot was loading.
-          if (request.hasMapUpdate() && membership instanceof Joined current) {
-            current.host.closeDroppedTables();
-            trafficGate.removeDroppedTables();
-          }
-          if (request.getMinLookupMapVersion() > 0
-              && cluster.getMapVersion() >= request.getMinLookupMapVersion()) {
-            lookupServerId = request.getServerId();
-          }
-          return createHeartbeatResponse(request, incarnation);
-        });
+  private ShardStatus.Builder respondToHeartbeat(HeartbeatRequest request, ShardHeartbeat shard) {
+    ShardStatus.Incarnation state = getIncarnationState(shard.getServerId());
+    if (state != ShardStatus.Incarnation.JOINED) {
+      return ShardStatus.newBuilder().setIncarnation(state);
+    }
+    Joined incarnation = getIncarnation(shard.getServerId());
+    master.observeMaster(request.getMasterTerm(), request.getMasterAddress());
+    long previousMapVersion = cluster.getMapVersion(request.getMasterTerm());
+    cluster.applyHeartbeat(request, shard);
+    isInSlowStart &= shard.getIsInSlowStart();
+    long mapVersion = cluster.getMapVersion(request.getMasterTerm());
+    if (mapVersion != previousMapVersion) {
+      incarnation.host.closeDroppedTables();
+      trafficGate.removeDroppedTables();
+    }
+    if (shard.getIsJoined()
+        && request.getMinLookupMapVersion() > 0
+        && mapVersion >= request.getMinLookupMapVersion()) {
+      lookupServerId = shard.getServerId();
+    }
+    ShardStatus.Builder status = createStatus(incarnation).setMapVersion(mapVersion);
+    return shard.getIsReportRequested() ? status.setReport(createReport(incarnation.host)) : status;
   }
 
-  private HeartbeatResponse createHeartbeatResponse(HeartbeatRequest request, Joined incarnation) {
+  private ShardStatus.Builder createStatus(Joined incarnation) {
     long graceMillis = incarnation.host.reportGracePeriod().toMillis();
     boolean isNewProcess = getNowNanos() - startNanos < NEW_PROCESS_TIME.toNanos();
-    RequestReport requests =
-        request.getIsReportRequested()
-            ? incarnation.host.takeRequestReport()
-            : RequestReport.getDefaultInstance();
-    if (requests.getReads().getRowCount() + requests.getWrites().getRowCount()
-        >= MIN_WARMING_ROW_COUNT) {
-      hasServedLoad = true;
-    }
-    return HeartbeatResponse.newBuilder()
-        .setMapVersion(cluster.getMapVersion())
-        .setMapDigest(cluster.getMapDigest())
-        .setWallClockMicros(process.environment().getWallClockMicros())
-        .setMonotonicClockMicros(getNowNanos() / 1_000)
-        .setHostId(process.settings().get(WallClockService.HOST_ID))
+    return ShardStatus.newBuilder()
+        .setIncarnation(ShardStatus.Incarnation.JOINED)
         .setLogStallMillis(
             Math.clamp(
                 incarnation.log.getStallDuration().toMillis() - graceMillis, 0, Integer.MAX_VALUE))
@@ -462,23 +467,27 @@ public final class RegionServer implements Service {
                 && (coordinationProbe.hasOutageLongerThan(PROBE_TIMEOUT)
                     || masterProbe.hasOutageLongerThan(PROBE_TIMEOUT)))
         .setHasInvalidCertificate(hasInvalidCertificate())
-        .setLiveFileServerCount(
-            request.getIsReportRequested() ? fileService.getLiveFileServerCount() : 0)
-        .setOperationalFileServerCount(
-            request.getIsReportRequested()
-                ? fileService.getDirectory().countOperationalServers()
-                : 0)
-        .addAllUnreachableFileServerNames(
-            request.getIsReportRequested()
-                ? fileService.getDirectory().listMissedServerNames()
-                : List.of())
         .setIsNewProcess(isNewProcess)
         .setIsWarmingUp(isRunningWarmup && isNewProcess)
+        .addAllLocatedRegionIds(locatedRegionIds.drainIds());
+  }
+
+  private ShardReport createReport(RegionHost host) {
+    RequestReport requests = host.takeRequestReport();
+    if (requests.getReads().getRowCount() + requests.getWrites().getRowCount()
+        >= MIN_WARMING_ROW_COUNT) {
+      hasServedLoad = true;
+    }
+    return ShardReport.newBuilder()
         .setRequests(requests)
-        .addAllLocatedRegionIds(locatedRegionIds.drainIds())
-        .addAllSplits(request.getIsReportRequested() ? incarnation.host.reportSplits() : List.of())
-        .addAllRegions(
-            request.getIsReportRequested() ? incarnation.host.reportRegions() : List.of())
+        .addAllSplits(host.reportSplits())
+        .addAllRegions(host.reportRegions())
+        .addAllUnreachableFileServerNames(fileService.getDirectory().listMissedServerNames())
+        .addAllRelayedFileServerNames(
+            fileService.getDirectory().getServers().stream()
+                .filter(RemoteServer::isRelayed)
+                .map(RemoteServer::getName)
+                .toList())
         .build();
   }
 
@@ -534,18 +543,24 @@ public final class RegionServer implements Service {
     return cluster.getClusterInfo().toBuilder().setMasterAddress(master.getMasterAddress()).build();
   }
 
-  /**
-   * Returns the present incarnation if it is {@code serverId}, as {@link HeartbeatRequest} defines.
-   */
+  /** Returns the present incarnation, or throws unless that is {@code serverId} and has joined. */
   private Joined getIncarnation(long serverId) {
-    return switch (membership) {
-      case Joined joined when joined.log.getLogId() == serverId -> joined;
-      case Joining(long joiningId) when joiningId == serverId -> throw createJoiningException();
-      // A heartbeat can overtake the response to the registration.
-      case Unregistered _ when isRegistering -> throw createJoiningException();
+    return switch (getIncarnationState(serverId)) {
+      case JOINED -> (Joined) membership;
+      case JOINING -> throw createJoiningException();
       default ->
           throw new StoreException(
               ErrorCode.NOT_FOUND, "this server is not incarnation " + serverId);
+    };
+  }
+
+  private ShardStatus.Incarnation getIncarnationState(long serverId) {
+    return switch (membership) {
+      case Joined joined when joined.log.getLogId() == serverId -> ShardStatus.Incarnation.JOINED;
+      case Joining(long joiningId) when joiningId == serverId -> ShardStatus.Incarnation.JOINING;
+      // A heartbeat can overtake the response to the registration.
+      case Unregistered _ when isRegistering -> ShardStatus.Incarnation.JOINING;
+      default -> ShardStatus.Incarnation.ENDED;
     };
   }
 

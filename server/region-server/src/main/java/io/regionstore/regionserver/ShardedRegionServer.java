@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The region server role: one {@link RegionServer} per event loop. The shards share no mutable
- * state but the {@link ProcessBudgets}, {@link RateLimiter} and {@link TableLabels}, and pass each
- * other only tasks. Unless they state otherwise, the methods of this class run on the loop of shard
- * 0. See journal/shards.md.
+ * state but the {@link MapReplica}, {@link ProcessBudgets}, {@link RateLimiter} and {@link
+ * TableLabels}, and pass each other only tasks. Unless they state otherwise, the methods of this
+ * class run on the loop of shard 0. See journal/shards.md.
  */
 public final class ShardedRegionServer implements Service {
   private static final Duration STATUS_INTERVAL = Duration.ofMillis(100);
@@ -54,9 +54,11 @@ public final class ShardedRegionServer implements Service {
         ProcessContext context,
         ProcessBudgets processBudgets,
         RateLimiter rateLimiter,
-        TableLabels tableLabels) {
+        TableLabels tableLabels,
+        HeartbeatResponder heartbeatResponder) {
       loop = context.environment().getEventLoop();
-      server = new RegionServer(context, processBudgets, rateLimiter, tableLabels);
+      server =
+          new RegionServer(context, processBudgets, rateLimiter, tableLabels, heartbeatResponder);
     }
 
     Status getStatus() {
@@ -77,6 +79,7 @@ public final class ShardedRegionServer implements Service {
     var processBudgets = new ProcessBudgets();
     var rateLimiter = new RateLimiter();
     var tableLabels = new TableLabels();
+    var heartbeatResponder = new HeartbeatResponder(contexts.getFirst());
     for (ProcessContext context : contexts) {
       shards.add(
           new Shard(
@@ -84,7 +87,8 @@ public final class ShardedRegionServer implements Service {
                   ShardSettings.divideSettings(context.settings(), contexts.size())),
               processBudgets,
               rateLimiter,
-              tableLabels));
+              tableLabels,
+              heartbeatResponder));
     }
   }
 

@@ -7,6 +7,7 @@ import io.regionstore.rpc.Address;
 import io.regionstore.rpc.CallOptions;
 import io.regionstore.rpc.Codec;
 import io.regionstore.rpc.CurrentCaller;
+import io.regionstore.rpc.LivenessProbe;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ArrayScope;
@@ -183,6 +184,8 @@ final class Connection {
       SimulatedProcess receiver = server;
       if (receiver == null) {
         sendReply(() -> fail(ErrorCode.CONNECTION_REFUSED, "connection refused by " + destination));
+      } else if (shardIndex == LivenessProbe.SHARD_INDEX && receiver.isEventLoopBlocked()) {
+        sendReply(() -> receiveResponse(new byte[0]));
       } else {
         // Released clients have no strict timeouts, so the network still delivers late duplicates.
         boolean isStrict = options.hasStrictTimeout() && getAgeNanos() < timeoutNanos;
@@ -219,8 +222,7 @@ final class Connection {
                                   receiver
                                       .getTransport()
                                       .getHandler(shardIndex, method)
-                                      .apply(method.requestCodec().decode(input)))))
-          .thenApply(response -> encode(method.responseCodec(), response))
+                                      .apply(input))))
           .whenComplete((_, _) -> caller.arrays().releaseArrays())
           .whenComplete(
               (response, failure) ->

@@ -37,6 +37,10 @@ public final class SimulatedProcess {
   private enum State {
     RUNNING,
     PAUSED,
+    /**
+     * As paused, except for the thread that responds to {@link io.regionstore.rpc.LivenessProbe}.
+     */
+    BLOCKED,
     KILLED
   }
 
@@ -126,14 +130,25 @@ public final class SimulatedProcess {
 
   /** Stops the process as SIGSTOP does. Its clocks advance and its connections stay open. */
   public void pause() {
-    if (state == State.RUNNING) {
+    if (isAlive()) {
       state = State.PAUSED;
     }
   }
 
-  /** Continues a paused process. Has no effect on any other. */
+  /** Stops all work, as a long task on each thread would, but still responds to liveness probes. */
+  public void blockEventLoop() {
+    if (isAlive()) {
+      state = State.BLOCKED;
+    }
+  }
+
+  boolean isEventLoopBlocked() {
+    return state == State.BLOCKED;
+  }
+
+  /** Continues a paused or blocked process. Has no effect on any other. */
   public void resume() {
-    if (state == State.PAUSED) {
+    if (state == State.PAUSED || state == State.BLOCKED) {
       state = State.RUNNING;
       while (!heldEffects.isEmpty()) {
         heldEffects.remove().run();
@@ -220,7 +235,7 @@ public final class SimulatedProcess {
   void emitEffect(Runnable effect) {
     switch (state) {
       case RUNNING -> effect.run();
-      case PAUSED -> heldEffects.add(effect);
+      case PAUSED, BLOCKED -> heldEffects.add(effect);
       case KILLED -> {}
     }
   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.netty.buffer.ByteBuf;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.LivenessProbe;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.TrafficClass;
 import io.regionstore.rpc.Transport;
@@ -26,12 +27,14 @@ final class SimulatedTransport implements Transport {
   private final Simulation simulation;
   private final SimulatedProcess process;
   private final Map<Route, Connection> connections = new LinkedHashMap<>();
-  private final Map<Endpoint, Function<?, ?>> handlers = new HashMap<>();
+  private final Map<Endpoint, Function<ByteBuf, CompletableFuture<byte[]>>> handlers =
+      new HashMap<>();
   private int shardCount = 1;
 
   SimulatedTransport(Simulation simulation, SimulatedProcess process) {
     this.simulation = simulation;
     this.process = process;
+    addHandler(LivenessProbe.SHARD_INDEX, LivenessProbe.METHOD, CompletableFuture::completedFuture);
   }
 
   @Override
@@ -58,7 +61,7 @@ final class SimulatedTransport implements Transport {
 
   @Override
   public <Q, R> void serve(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
-    handlers.put(new Endpoint(0, method.id()), handler);
+    addHandler(0, method, handler);
   }
 
   /** Returns a view of this transport that serves the calls to the shard at {@code shardIndex}. */
@@ -73,20 +76,34 @@ final class SimulatedTransport implements Transport {
 
       @Override
       public <Q, R> void serve(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
-        handlers.put(new Endpoint(shardIndex, method.id()), handler);
+        addHandler(shardIndex, method, handler);
       }
     };
   }
 
-  @SuppressWarnings("unchecked") // A method id determines the request and response types.
-  <Q, R> Function<Q, CompletableFuture<R>> getHandler(int shardIndex, RpcMethod<Q, R> method) {
-    Function<?, ?> handler = handlers.get(new Endpoint(shardIndex % shardCount, method.id()));
+  private <Q, R> void addHandler(
+      int shardIndex, RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+    handlers.put(
+        new Endpoint(shardIndex, method.id()),
+        input ->
+            handler
+                .apply(method.requestCodec().decode(input))
+                .thenApply(response -> Connection.encode(method.responseCodec(), response)));
+  }
+
+  /** Returns the function from an encoded request to its encoded response. */
+  Function<ByteBuf, CompletableFuture<byte[]>> getHandler(int shardIndex, RpcMethod<?, ?> method) {
+    Function<ByteBuf, CompletableFuture<byte[]>> handler =
+        handlers.get(
+            new Endpoint(
+                shardIndex == LivenessProbe.SHARD_INDEX ? shardIndex : shardIndex % shardCount,
+                method.id()));
     if (handler == null) {
       throw new StoreException(
           ErrorCode.UNAVAILABLE,
           "%s does not serve %s".formatted(process.getAddress(), method.name()));
     }
-    return (Function<Q, CompletableFuture<R>>) handler;
+    return handler;
   }
 
   Collection<Connection> getConnections() {

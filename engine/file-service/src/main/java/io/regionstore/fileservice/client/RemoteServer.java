@@ -1,5 +1,6 @@
 package io.regionstore.fileservice.client;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.coordination.ProcessContext;
@@ -21,8 +22,10 @@ import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +45,7 @@ public final class RemoteServer {
   private final Catalog catalog;
   private final String name;
   private final StoreFilePacer storeFilePacer;
+  private final ServerRoute route;
   private @Nullable ServerRecord published;
   private @Nullable CompletableFuture<ServerRecord> recordLoad;
   private @Nullable Address address;
@@ -60,11 +64,17 @@ public final class RemoteServer {
   private long appendedBytesSinceProbe;
   private boolean isDeclaredLost;
 
-  public RemoteServer(ProcessContext context, Catalog catalog, String name) {
+  /** {@code peerSupplier} lists the file servers that may relay calls to this one. */
+  public RemoteServer(
+      ProcessContext context,
+      Catalog catalog,
+      String name,
+      Supplier<List<RemoteServer>> peerSupplier) {
     this.context = context;
     this.loop = context.environment().getEventLoop();
     this.catalog = catalog;
     this.name = name;
+    this.route = new ServerRoute(context, peerSupplier);
     this.storeFilePacer =
         new StoreFilePacer(loop, context.settings().get(FileServiceSettings.MIN_REPLICA_RATE));
     lastResponsiveNanos = loop.getMonotonicNanos();
@@ -102,12 +112,17 @@ public final class RemoteServer {
   }
 
   /** Returns the last status, even if later probes have failed. */
-  Optional<ServerStatus> getLastStatus() {
+  public Optional<ServerStatus> getLastStatus() {
     return Optional.ofNullable(lastStatus);
   }
 
   public boolean isResponsive() {
     return status != null;
+  }
+
+  /** Returns whether calls reach the server through another file server. */
+  public boolean isRelayed() {
+    return route.isRelayed();
   }
 
   /** Returns whether the server is responsive and reports no failure of its disk. */
@@ -211,7 +226,7 @@ public final class RemoteServer {
       return loadRecord().thenCompose(_ -> call(method, request, timeout));
     }
     return DiskBoundCalls.callServer(
-            context.transport(), address, published.getMountId(), method, request, timeout)
+            route.getTransport(), address, published.getMountId(), method, request, timeout)
         .thenApply(
             response -> {
               isUnresponsiveSinceReadFailure = false;
@@ -249,6 +264,7 @@ public final class RemoteServer {
     if (probe == null || probe.isDone()) {
       probe =
           call(FileMethods.PROBE, NoContent.getDefaultInstance(), PROBE_TIMEOUT)
+              .whenComplete((_, failure) -> updateRoute(failure))
               .thenCompose(this::reloadRecordIfMountIdDiffers)
               .exceptionally(failure -> ServerStatus.getDefaultInstance())
               .thenAccept(this::acceptStatus);
@@ -279,6 +295,17 @@ public final class RemoteServer {
     published = server;
     address = Address.parse(server.getAddress());
     isDeclaredLost = server.getIsDeclaredLost();
+  }
+
+  private void updateRoute(@Nullable Throwable probeFailure) {
+    if (address != null) {
+      route.recordProbeOutcome(address, probeFailure, this::probeNewRoute);
+    }
+  }
+
+  /** A probe in progress still uses the old route. */
+  private void probeNewRoute() {
+    Futures.logFailure(requireNonNull(probe).thenCompose(_ -> probeStatus()), "probing " + name);
   }
 
   private CompletableFuture<ServerStatus> reloadRecordIfMountIdDiffers(ServerStatus newStatus) {

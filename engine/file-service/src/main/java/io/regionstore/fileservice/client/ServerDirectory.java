@@ -96,7 +96,7 @@ public final class ServerDirectory {
     return serversByName.computeIfAbsent(
         name,
         _ -> {
-          var server = new RemoteServer(context, catalog, name);
+          var server = new RemoteServer(context, catalog, name, this::getServers);
           probeOrder.add(server);
           return server;
         });
@@ -104,10 +104,6 @@ public final class ServerDirectory {
 
   public List<RemoteServer> getServers() {
     return List.copyOf(serversByName.values());
-  }
-
-  public int countOperationalServers() {
-    return (int) serversByName.values().stream().filter(RemoteServer::isOperational).count();
   }
 
   /** Returns the names of the servers that are neither operational nor declared lost. */

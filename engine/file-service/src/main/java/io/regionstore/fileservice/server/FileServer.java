@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.coordination.WallClockService;
+import io.regionstore.fileservice.FileCallRelay;
 import io.regionstore.fileservice.catalog.Catalog;
 import io.regionstore.fileservice.disk.DiskScheduler;
 import io.regionstore.fileservice.disk.DiskScheduler.Priority;
@@ -81,6 +82,7 @@ public final class FileServer implements Service {
               .formatted(context.name()));
     }
     WallClockService.serveWallClock(context);
+    FileCallRelay.serveRelayedCalls(context.transport());
     return scheduler
         .call(Priority.URGENT, () -> StartupListing.listDisks(disk, journalDisk))
         .thenCompose(this::recoverAndRegister);

@@ -15,6 +15,7 @@ import io.regionstore.fileservice.wire.FileRequest;
 import io.regionstore.fileservice.wire.ServerRecord;
 import io.regionstore.simulation.NetworkRule;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -74,7 +75,8 @@ class ServerIdentityTest {
     cluster.await(copiedCatalog.replaceServer(first.name, Optional.empty(), stored));
     first.restartAfter(() -> {});
     var server =
-        new RemoteServer(cluster.startClient().process().getContext(), copiedCatalog, first.name);
+        new RemoteServer(
+            cluster.startClient().process().getContext(), copiedCatalog, first.name, List::of);
 
     cluster.await(server.probeStatus());
     FileRequest request = FileRequest.newBuilder().setFileId(fileId).build();

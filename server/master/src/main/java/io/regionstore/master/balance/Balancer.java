@@ -220,13 +220,13 @@ public final class Balancer {
   }
 
   private static boolean isUnusedProcess(ServerSession server) {
-    return server.isNewProcess && server.load.regionsById().isEmpty();
+    return server.isNewProcess() && server.load.regionsById().isEmpty();
   }
 
   /** A server that has no cluster map yet knows no table, and would reject every region. */
   private List<ServerSession> listMoveTargets() {
     return monitor.listAssignableServers().stream()
-        .filter(server -> server.mapVersion > 0)
+        .filter(server -> server.getMapVersion() > 0)
         .toList();
   }
 
@@ -242,10 +242,7 @@ public final class Balancer {
     }
     var sharedPlacement = new Placement(state, targets);
     for (ServerSession source : sources) {
-      List<ServerSession> sourceTargets =
-          drainFailures.selectTargets(
-              source.getId(),
-              targets.stream().filter(target -> monitor.canDrainTo(source, target)).toList());
+      List<ServerSession> sourceTargets = drainFailures.selectTargets(source.getId(), targets);
       if (sourceTargets.isEmpty()) {
         continue;
       }

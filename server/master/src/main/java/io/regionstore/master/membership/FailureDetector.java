@@ -1,273 +1,338 @@
 package io.regionstore.master.membership;
 
-import static java.util.Objects.requireNonNull;
-
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.master.term.MasterSettings;
+import io.regionstore.rpc.Address;
+import io.regionstore.rpc.LivenessProbe;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decides from missing responses and log stalls which peers have failed. A wrong verdict costs
- * time, never safety.
+ * Decides from missing responses which processes have failed. The active master applies it to the
+ * region servers, and a standby to the active master. A wrong verdict costs time, never safety.
  *
- * <p>It measures time on its own clock, which advances by at most two intervals per {@link
- * #detectFailures} call, so that a pause of this process is not counted against its peers.
+ * <p>A peer whose response is late by one tick gets a {@link LivenessProbe}. With {@code
+ * master.failure-timeout} as the unit, it has failed once it is
+ *
+ * <ul>
+ *   <li>silent to that probe for 1/8, and to a {@link WitnessInquiry} too,
+ *   <li>silent to that probe for 1, or
+ *   <li>without the response for 3, as when an event loop is blocked.
+ * </ul>
+ *
+ * <p>{@link SurvivedDelays} raise these timeouts. Time advances by at most two ticks at once, so a
+ * pause of this process does not count against its peers. See journal/health-policy.md.
  */
 public final class FailureDetector {
-  /**
-   * The factor on the timeout when all peers are unresponsive, and for a peer that has not joined.
-   */
-  private static final int MAX_TIMEOUT_FACTOR = 10;
+  private static final int TICKS_PER_TIMEOUT = 40;
+  private static final int SUSPICION_TICKS = 2;
+  private static final int CONFIRMED_SILENCE_TICKS = 5;
+  private static final int BLOCKED_TIMEOUT_FACTOR = 3;
+  private static final int UNUSED_PEER_TIMEOUT_FACTOR = 3;
 
-  /** A peer that has just survived a long pause is overloaded, and may take this much longer. */
-  private static final int SURVIVED_PAUSE_FACTOR = 3;
+  /** Below the transport's idle timeout, because a blocked process accepts no new connection. */
+  private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(20);
 
-  /** A survived pause counts for this many timeouts. */
-  private static final int SURVIVED_PAUSE_LIFETIME_FACTOR = 10;
+  /** The owner of a detector. */
+  public interface Listener {
+    /** Called once per silence, some ticks before the earliest verdict. */
+    void handleSuspicion(Address address);
 
-  /** Pauses that most processes survive show an overload, which a failover would only increase. */
-  private static final int SHARED_PAUSE_FACTOR = 8;
+    /** Called after each tick in which {@link #findFailure} may have a result. */
+    void checkFailures();
+  }
 
-  private final long maxStepNanos;
+  private final ProcessContext context;
+  private final EventLoop loop;
   private final long timeoutNanos;
-  private final Map<Long, Peer> peersById = new TreeMap<>();
+  private final long tickNanos;
+  private final SurvivedDelays survivedSilences;
+  private final SurvivedDelays survivedResponseDelays;
+  private final Map<Address, Peer> peersByAddress = new LinkedHashMap<>();
+  private @Nullable Listener listener;
+  private boolean isTickScheduled;
+  private long lastTickNanos;
 
-  /** The peers that responded and later timed out, until their process responds again. */
-  private final Map<String, Peer> timedOutPeersByAddress = new TreeMap<>();
-
-  private long lastCallNanos;
-  private long clockNanos;
-  private boolean isDiskStallShared;
-
-  /** A peer that has failed, and has been removed from the detector. */
-  record Verdict(long peerId, String reason) {}
-
-  public FailureDetector(Duration interval, Duration timeout, long nowNanos) {
-    maxStepNanos = 2 * interval.toNanos();
-    timeoutNanos = timeout.toNanos();
-    lastCallNanos = nowNanos;
+  public FailureDetector(ProcessContext context) {
+    this.context = context;
+    loop = context.environment().getEventLoop();
+    timeoutNanos = context.settings().get(MasterSettings.FAILURE_TIMEOUT).toNanos();
+    tickNanos = Math.ceilDiv(timeoutNanos, TICKS_PER_TIMEOUT);
+    survivedSilences = new SurvivedDelays(loop, timeoutNanos);
+    survivedResponseDelays = new SurvivedDelays(loop, timeoutNanos);
   }
 
-  /** Peers with one {@code processAddress} fail together, so they count once in every share. */
-  public void addPeer(long peerId, String processAddress, boolean isJoined) {
-    peersById.put(peerId, new Peer(processAddress, clockNanos, isJoined));
+  /** Replaces the listener. A term thus continues the observations that it began as a standby. */
+  public void setListener(Listener listener) {
+    this.listener = listener;
   }
 
-  /** Counts {@code duration}, for which the peer was unresponsive before it was added. */
-  void addUnresponsiveTime(long peerId, Duration duration) {
-    Peer peer = requireNonNull(peersById.get(peerId));
-    peer.lastResponseNanos -= duration.toNanos();
+  /**
+   * Records a periodic call to {@code address}. A peer that gets none for some time is forgotten.
+   */
+  public void expectResponse(Address address) {
+    keepConnected(address);
+    Peer peer = usePeer(address);
+    if (!peer.isResponseDue) {
+      peer.isResponseDue = true;
+      peer.callNanos = peer.lastUseNanos;
+    }
+    scheduleTick();
   }
 
-  public Duration getTimeout() {
-    return Duration.ofNanos(timeoutNanos);
-  }
-
-  /** While {@code isDiskStallShared}, a stalled log counts against no peer. */
-  void setDiskStallShared(boolean isDiskStallShared) {
-    this.isDiskStallShared = isDiskStallShared;
-  }
-
-  void removePeer(long peerId) {
-    peersById.remove(peerId);
-  }
-
-  public void recordResponse(long peerId, Duration logStall) {
-    Peer peer = peersById.get(peerId);
+  /** Records a response, which announces that the next one may take {@code extension} longer. */
+  public void recordResponse(Address address, Duration extension) {
+    Peer peer = peersByAddress.get(address);
     if (peer != null) {
-      if (peer.isJoined && getUnresponsiveNanos(peer) >= getSurvivedPauseNanos(peer)) {
-        peer.survivedPauseNanos = Math.min(getUnresponsiveNanos(peer), timeoutNanos);
-        peer.survivedAtNanos = clockNanos;
+      survivedResponseDelays.recordDelay(address, peer.unresponsiveNanos);
+      peer.isResponseDue = false;
+      peer.unresponsiveNanos = 0;
+      peer.extensionNanos = extension.toNanos();
+      endSilence(peer);
+    }
+  }
+
+  /** Keeps {@code address} known, as a witness and with an open connection for probes. */
+  void keepConnected(Address address) {
+    Peer peer = usePeer(address);
+    long intervalNanos = peer.isConnected ? KEEP_ALIVE_INTERVAL.toNanos() : timeoutNanos;
+    if (peer.lastUseNanos - peer.lastProbeNanos >= intervalNanos) {
+      probePeer(address);
+    }
+  }
+
+  /** Probes {@code address} until it responds. */
+  void probePeer(Address address) {
+    Peer peer = usePeer(address);
+    if (peer.silence == null) {
+      beginSilence(peer);
+      scheduleTick();
+    }
+  }
+
+  public void removePeer(Address address) {
+    peersByAddress.remove(address);
+  }
+
+  /** Returns whether {@code address} is well on its way to a verdict. */
+  public boolean isSuspect(Address address) {
+    Peer peer = peersByAddress.get(address);
+    return peer != null && isSuspect(peer);
+  }
+
+  Duration getUnresponsiveDuration(Address address) {
+    Peer peer = peersByAddress.get(address);
+    return Duration.ofNanos(peer == null ? 0 : peer.unresponsiveNanos);
+  }
+
+  /** Returns the failure timeout, or more after a delay that most peers have survived. */
+  Duration computeSharedTimeout() {
+    return Duration.ofNanos(
+        Math.max(
+            timeoutNanos, survivedResponseDelays.computeSharedTimeoutNanos(peersByAddress.size())));
+  }
+
+  /**
+   * Returns the least timeout after the silence that most peers have survived, which is mostly
+   * zero.
+   */
+  Duration computeSharedSilenceTimeout() {
+    return Duration.ofNanos(survivedSilences.computeSharedTimeoutNanos(peersByAddress.size()));
+  }
+
+  /**
+   * Returns why {@code address} has failed, if it has. With a {@code timeoutFactor} above 1, no
+   * verdict takes less than that multiple of the failure timeout.
+   */
+  public Optional<String> findFailure(Address address, double timeoutFactor) {
+    Peer peer = peersByAddress.get(address);
+    if (peer == null || !isSuspect(peer)) {
+      return Optional.empty();
+    }
+    Silence silence = peer.silence;
+    if (silence != null && silence.durationNanos >= computeSilenceTimeoutNanos(peer)) {
+      long silentMillis = silence.durationNanos / 1_000_000;
+      Address witness = silence.inquiry == null ? null : silence.inquiry.findConfirmingWitness();
+      if (witness != null && peer.isConnected && timeoutFactor <= 1) {
+        return Optional.of("silent for %d ms, also to %s".formatted(silentMillis, witness));
       }
-      peer.isJoined = true;
-      peer.hasResponded = true;
-      timedOutPeersByAddress.remove(peer.processAddress);
-      peer.lastResponseNanos = clockNanos;
-      peer.replayExtension.recordResponse(clockNanos, maxStepNanos);
-      peer.isLogStalled = logStall.toNanos() > timeoutNanos / 2;
+      if (silence.durationNanos - peer.extensionNanos >= timeoutFactor * timeoutNanos) {
+        return Optional.of("silent for %d ms".formatted(silentMillis));
+      }
     }
+    double blockedTimeoutNanos =
+        Math.max(
+            Math.max(BLOCKED_TIMEOUT_FACTOR, timeoutFactor) * timeoutNanos,
+            (double) survivedResponseDelays.computeMinTimeoutNanos(address, peersByAddress.size()));
+    return peer.unresponsiveNanos - peer.extensionNanos >= blockedTimeoutNanos
+        ? Optional.of("unresponsive for %d ms".formatted(peer.unresponsiveNanos / 1_000_000))
+        : Optional.empty();
   }
 
-  /**
-   * Leaves the next {@code duration} out of a peer's unresponsive time. It has an effect only once
-   * between two responses, so a dead peer is still detected.
-   */
-  public void extendTimeout(long peerId, Duration duration) {
-    Peer peer = peersById.get(peerId);
-    if (peer != null && peer.lastResponseNanos >= peer.extensionStartNanos) {
-      peer.extensionStartNanos = clockNanos + 1;
-      peer.extensionEndNanos = clockNanos + duration.toNanos();
-    }
-  }
-
-  /** Extends the peer's timeout while {@code replay} runs, by at most {@code maxDuration}. */
-  void extendTimeoutForReplay(long peerId, CompletableFuture<?> replay, Duration maxDuration) {
-    Peer peer = peersById.get(peerId);
-    if (peer != null) {
-      peer.replayExtension.recordReplayStart(clockNanos, maxDuration.toNanos());
-      var _ = replay.whenComplete((_, _) -> peer.replayExtension.recordReplayEnd(clockNanos));
-    }
-  }
-
-  /**
-   * Returns the unresponsive time of each joined peer that has missed a response, less what earlier
-   * pauses add to its timeout. A detector that continues from these declares no peer dead sooner
-   * than this one would.
-   */
-  Map<Long, Long> getUnresponsiveMillisByPeerId() {
-    long minTimeoutNanos = computeMinTimeoutNanos();
-    var millisByPeerId = new TreeMap<Long, Long>();
-    peersById.forEach(
-        (peerId, peer) -> {
-          long marginNanos =
-              Math.max(minTimeoutNanos, SURVIVED_PAUSE_FACTOR * getSurvivedPauseNanos(peer))
-                  - timeoutNanos;
-          long unresponsiveNanos = getUnresponsiveNanos(peer) - marginNanos;
-          if (peer.isJoined && unresponsiveNanos >= maxStepNanos) {
-            millisByPeerId.put(peerId, unresponsiveNanos / 1_000_000);
-          }
-        });
-    return millisByPeerId;
-  }
-
-  boolean isResponsive(long peerId) {
-    Peer peer = peersById.get(peerId);
-    return peer != null && peer.isJoined && !isSuspect(peer);
-  }
-
-  /** Returns whether the peer has responded recently and its log progresses. */
-  boolean isHealthy(long peerId) {
-    Peer peer = peersById.get(peerId);
-    return peer != null && isHealthy(peer);
-  }
-
-  /**
-   * Returns whether there are joined or timed-out peers, and each has been unresponsive for the
-   * timeout plus {@code timeoutExtension}.
-   */
-  boolean areAllUnresponsive(Duration timeoutExtension) {
-    long minTimeoutNanos =
-        Math.max(computeMinTimeoutNanos(), timeoutNanos + timeoutExtension.toNanos());
-    List<Peer> peers =
-        Stream.concat(peersById.values().stream(), timedOutPeersByAddress.values().stream())
-            .filter(peer -> peer.isJoined)
-            .toList();
-    return !peers.isEmpty()
-        && peers.stream().allMatch(peer -> getUnresponsiveNanos(peer) > minTimeoutNanos);
-  }
-
-  /**
-   * Returns what to add to a timeout because most processes, and at least two, have just survived a
-   * pause of over two intervals.
-   */
-  Duration computeSharedPauseMargin() {
-    Map<String, Long> pauseNanosByProcess =
-        peersById.values().stream()
-            .filter(peer -> peer.isJoined)
-            .collect(
-                Collectors.toMap(
-                    peer -> peer.processAddress, this::getSurvivedPauseNanos, Math::max));
-    long sharedPauseNanos =
-        pauseNanosByProcess.values().stream()
-            .sorted(Comparator.reverseOrder())
-            .skip(Math.max(1, pauseNanosByProcess.size() / 2))
-            .findFirst()
-            .orElse(0L);
-    return Duration.ofNanos(SHARED_PAUSE_FACTOR * Math.max(0, sharedPauseNanos - maxStepNanos));
-  }
-
-  /** Advances the clock, and returns the peers that have failed. Call it once per interval. */
-  public List<Verdict> detectFailures(long nowNanos) {
-    long stepNanos = Math.min(nowNanos - lastCallNanos, maxStepNanos);
-    lastCallNanos = nowNanos;
-    clockNanos += stepNanos;
-    int otherCount = countProcesses(peer -> peer.isJoined) - 1;
-    int otherSuspectCount = Math.max(0, countProcesses(this::isSuspect) - 1);
-    double suspectShare = (double) otherSuspectCount / Math.max(1, otherCount);
-    double timeoutFactor = 1 + (MAX_TIMEOUT_FACTOR - 1) * suspectShare * suspectShare;
-    // A stall that most logs share is caused by the file service, and new owners would stall too.
-    boolean doMostLogsProgress =
-        !isDiskStallShared && 2 * countProcesses(this::isHealthy) > otherCount;
-    long minTimeoutNanos = computeMinTimeoutNanos();
-    var verdicts = new ArrayList<Verdict>();
-    peersById.forEach(
-        (peerId, peer) -> {
-          peer.isolatedStallNanos =
-              peer.isLogStalled && doMostLogsProgress ? peer.isolatedStallNanos + stepNanos : 0;
-          long unresponsiveNanos = getUnresponsiveNanos(peer);
-          if (unresponsiveNanos
-                  > timeoutNanos * (peer.isJoined ? timeoutFactor : MAX_TIMEOUT_FACTOR)
-              && unresponsiveNanos > minTimeoutNanos
-              && unresponsiveNanos > SURVIVED_PAUSE_FACTOR * getSurvivedPauseNanos(peer)) {
-            verdicts.add(
-                new Verdict(peerId, "unresponsive for " + unresponsiveNanos / 1_000_000 + " ms"));
-            if (peer.hasResponded) {
-              timedOutPeersByAddress.put(peer.processAddress, peer);
-            }
-          } else if (peer.isolatedStallNanos > minTimeoutNanos) {
-            verdicts.add(new Verdict(peerId, "its log is stalled while other logs progress"));
-          }
-        });
-    verdicts.forEach(verdict -> removePeer(verdict.peerId()));
-    return verdicts;
-  }
-
-  private long computeMinTimeoutNanos() {
-    return timeoutNanos + computeSharedPauseMargin().toNanos();
-  }
-
-  private boolean isHealthy(Peer peer) {
-    return peer.isJoined && !peer.isLogStalled && !isSuspect(peer);
+  private Peer usePeer(Address address) {
+    long nowNanos = loop.getMonotonicNanos();
+    Peer peer =
+        peersByAddress.computeIfAbsent(address, _ -> new Peer(address, nowNanos - timeoutNanos));
+    peer.lastUseNanos = nowNanos;
+    return peer;
   }
 
   private boolean isSuspect(Peer peer) {
-    return peer.isJoined && getUnresponsiveNanos(peer) > timeoutNanos / 2 + maxStepNanos / 2;
+    return (peer.silence != null && peer.silence.isSuspect)
+        || peer.unresponsiveNanos > timeoutNanos / 2;
   }
 
-  private long getUnresponsiveNanos(Peer peer) {
-    long extensionEndNanos = Math.max(peer.extensionEndNanos, peer.replayExtension.getEndNanos());
-    return clockNanos - Math.max(peer.lastResponseNanos, extensionEndNanos);
+  private long computeSilenceTimeoutNanos(Peer peer) {
+    return Math.max(
+        CONFIRMED_SILENCE_TICKS * tickNanos + peer.extensionNanos,
+        survivedSilences.computeMinTimeoutNanos(peer.address, peersByAddress.size()));
   }
 
-  private long getSurvivedPauseNanos(Peer peer) {
-    return clockNanos - peer.survivedAtNanos < SURVIVED_PAUSE_LIFETIME_FACTOR * timeoutNanos
-        ? peer.survivedPauseNanos
-        : 0;
+  /** Ticks run only while a response is outstanding. */
+  private void scheduleTick() {
+    if (!isTickScheduled) {
+      isTickScheduled = true;
+      lastTickNanos = loop.getMonotonicNanos();
+      loop.schedule(Duration.ofNanos(tickNanos), this::runTick);
+    }
   }
 
-  private int countProcesses(Predicate<Peer> condition) {
-    return (int)
-        peersById.values().stream()
-            .filter(condition)
-            .map(peer -> peer.processAddress)
-            .distinct()
-            .count();
+  private void runTick() {
+    long stepNanos = Math.min(loop.getMonotonicNanos() - lastTickNanos, 2 * tickNanos);
+    long minUseNanos = lastTickNanos - UNUSED_PEER_TIMEOUT_FACTOR * timeoutNanos;
+    isTickScheduled = false;
+    peersByAddress.values().removeIf(peer -> peer.lastUseNanos - minUseNanos < 0);
+    survivedSilences.removeExpiredDelays();
+    survivedResponseDelays.removeExpiredDelays();
+    List<Peer> latePeers =
+        peersByAddress.values().stream()
+            .filter(it -> it.isResponseDue || it.silence != null)
+            .toList();
+    if (!latePeers.isEmpty()) {
+      scheduleTick();
+      latePeers.forEach(peer -> advancePeer(peer, stepNanos));
+    }
+    if (listener != null && latePeers.stream().anyMatch(this::isSuspect)) {
+      listener.checkFailures();
+    }
+  }
+
+  private void advancePeer(Peer peer, long stepNanos) {
+    peer.unresponsiveNanos +=
+        peer.isResponseDue ? Math.min(stepNanos, lastTickNanos - peer.callNanos) : 0;
+    Silence silence = peer.silence;
+    boolean canProbe = lastTickNanos - peer.lastProbeNanos > 2 * tickNanos;
+    if (silence == null) {
+      if (canProbe && 2 * peer.unresponsiveNanos >= tickNanos) {
+        beginSilence(peer);
+      }
+      return;
+    }
+    silence.durationNanos += Math.clamp(lastTickNanos - silence.startNanos, 0, stepNanos);
+    if (silence.probe.isCompletedExceptionally() && canProbe) {
+      sendProbe(peer, silence);
+    }
+    long silenceTimeoutNanos = computeSilenceTimeoutNanos(peer);
+    askWitnessesIfDue(peer, silence, silenceTimeoutNanos);
+    if (!silence.isSuspect
+        && silence.durationNanos * CONFIRMED_SILENCE_TICKS
+            >= silenceTimeoutNanos * SUSPICION_TICKS) {
+      silence.isSuspect = true;
+      if (listener != null) {
+        listener.handleSuspicion(peer.address);
+      }
+    }
+  }
+
+  /** The first inquiry ends a tick before the timeout. Others follow while the peer is silent. */
+  private void askWitnessesIfDue(Peer peer, Silence silence, long silenceTimeoutNanos) {
+    long inquiryNanos = (CONFIRMED_SILENCE_TICKS - 1) * tickNanos;
+    if (silence.durationNanos
+            >= Math.max(silenceTimeoutNanos - inquiryNanos, silence.nextInquiryNanos)
+        && (silence.inquiry == null || silence.inquiry.isFinished())) {
+      List<Address> candidates =
+          peersByAddress.values().stream()
+              .filter(it -> it.isConnected && !it.equals(peer))
+              .filter(it -> it.silence == null || it.silence.durationNanos < tickNanos)
+              .map(it -> it.address)
+              .toList();
+      silence.inquiry =
+          new WitnessInquiry(
+              context, peer.address, candidates, Duration.ofNanos(inquiryNanos - tickNanos));
+      silence.nextInquiryNanos = silence.durationNanos + timeoutNanos / 4;
+    }
+  }
+
+  private void beginSilence(Peer peer) {
+    peer.silence = new Silence(loop.getMonotonicNanos());
+    sendProbe(peer, peer.silence);
+  }
+
+  private void sendProbe(Peer peer, Silence silence) {
+    peer.lastProbeNanos = loop.getMonotonicNanos();
+    silence.probe =
+        LivenessProbe.sendProbe(context.transport(), peer.address, Duration.ofNanos(timeoutNanos));
+    Futures.handleOutcome(
+        silence.probe,
+        (_, failure) -> {
+          peer.isConnected = failure == null;
+          // The caller's own call is refused too, and knows which incarnation that ends.
+          if (failure == null || StoreException.getCode(failure) == ErrorCode.CONNECTION_REFUSED) {
+            endSilence(peer);
+          }
+        });
+  }
+
+  private void endSilence(Peer peer) {
+    if (peer.silence != null) {
+      survivedSilences.recordDelay(peer.address, peer.silence.durationNanos);
+      peer.silence = null;
+    }
   }
 
   private static final class Peer {
-    final String processAddress;
-    final ReplayExtension replayExtension = new ReplayExtension();
-    long lastResponseNanos;
-    long extensionStartNanos = Long.MIN_VALUE;
-    long extensionEndNanos = Long.MIN_VALUE;
-    long survivedPauseNanos;
-    long survivedAtNanos;
-    boolean isJoined;
-    boolean hasResponded;
-    boolean isLogStalled;
-    long isolatedStallNanos;
+    final Address address;
+    long lastUseNanos;
+    long lastProbeNanos;
 
-    Peer(String processAddress, long lastResponseNanos, boolean isJoined) {
-      this.processAddress = processAddress;
-      this.lastResponseNanos = lastResponseNanos;
-      this.isJoined = isJoined;
+    /** Whether the last probe that has ended was successful. */
+    boolean isConnected;
+
+    boolean isResponseDue;
+
+    /** When the first call since the last response was made. */
+    long callNanos;
+
+    long unresponsiveNanos;
+    long extensionNanos;
+    @Nullable Silence silence;
+
+    Peer(Address address, long lastProbeNanos) {
+      this.address = address;
+      this.lastProbeNanos = lastProbeNanos;
+    }
+  }
+
+  /** The time from a probe to the next response of any kind. */
+  private static final class Silence {
+    final long startNanos;
+    CompletableFuture<?> probe = Futures.completedVoid();
+    long durationNanos;
+    boolean isSuspect;
+    @Nullable WitnessInquiry inquiry;
+    long nextInquiryNanos;
+
+    Silence(long startNanos) {
+      this.startNanos = startNanos;
     }
   }
 }

@@ -1,10 +1,12 @@
 package io.regionstore.master.membership;
 
+import io.regionstore.protocol.ClusterMapUpdate;
 import io.regionstore.protocol.HeartbeatRequest;
 
 /**
  * Decides which heartbeats carry an update of the cluster map, and bounds the updates in flight.
- * {@link ServerMonitor} sends the heartbeats.
+ * Every process gets the schemas. Only those that are or were advertised for lookups get the
+ * locations.
  */
 final class MapPropagator {
   /** Bounds the map updates in flight, so that heartbeats do not queue behind them. */
@@ -15,7 +17,7 @@ final class MapPropagator {
 
   private final MapPublisher publisher;
 
-  /** A server whose map is below this version gets an update without waiting for the interval. */
+  /** A process whose map is below this version gets an update without waiting for the interval. */
   private long urgentMapVersion = 1;
 
   private long bytesInFlight;
@@ -32,41 +34,68 @@ final class MapPropagator {
     urgentMapVersion = publisher.getMap().getVersion();
   }
 
-  boolean canSendUrgentUpdate(ServerSession session) {
-    return session.mapVersion < Math.max(urgentMapVersion, session.urgentMapVersion)
-        && canSendUpdate(session);
+  /** Makes the current version urgent for {@code process} alone, if it gets locations. */
+  void markLocationsUrgent(ProcessSession process) {
+    if (process.hasLocations()) {
+      process.urgentMapVersion = publisher.getMap().getVersion();
+    }
   }
 
-  /** Adds an update to {@code request} if one may be sent, or else a new server's first schemas. */
-  void attachUpdate(ServerSession session, HeartbeatRequest.Builder request) {
-    if (canSendUpdate(session)) {
-      request.setMapUpdate(publisher.createUpdate(session));
-      session.isMapUpdateInFlight = true;
+  /** A shard that is behind its own process needs only a heartbeat without an update. */
+  boolean needsUrgentHeartbeat(ProcessSession process) {
+    long minMapVersion = Math.max(urgentMapVersion, process.urgentMapVersion);
+    return hasCapacity(process)
+        && process.shards.stream()
+            .anyMatch(it -> it.isJoined() && it.getMapVersion() < minMapVersion);
+  }
+
+  /**
+   * Adds an update to {@code request} if one may be sent, or else a new process's first schemas.
+   */
+  void attachUpdate(ProcessSession process, HeartbeatRequest.Builder request) {
+    long mapVersion = process.getMapVersion();
+    boolean lacksLocations = !process.hasLocations() && publisher.isAdvertised(process.address);
+    if (hasCapacity(process) && (lacksLocations || mapVersion < publisher.getMap().getVersion())) {
+      ClusterMapUpdate update =
+          lacksLocations
+              ? publisher.createUpdate(/* mapVersion= */ 0, /* mapDigest= */ 0)
+              : publisher.createUpdate(mapVersion, process.getMapDigest());
+      request.setMapUpdate(
+          lacksLocations || process.hasLocations() ? update : omitLocations(update));
+      process.isMapUpdateInFlight = true;
       bytesInFlight += request.getMapUpdate().getSerializedSize();
-    } else if (session.mapVersion == 0 && session.mapDigest == 0) {
+    } else if (mapVersion == 0 && process.getMapDigest() == 0) {
       request
           .addAllInitialSchemas(publisher.getMap().listSchemas())
           .setInitialSchemasMapVersion(publisher.getMap().getVersion());
     }
+    request.setMinLookupMapVersion(Math.max(1, publisher.getLastSchemaChangeVersion()));
   }
 
   /** Records that {@code request} is no longer in flight, whether it succeeded or failed. */
-  void finishUpdate(ServerSession session, HeartbeatRequest request) {
+  void finishUpdate(ProcessSession process, HeartbeatRequest request) {
     if (request.hasMapUpdate()) {
-      session.isMapUpdateInFlight = false;
+      process.isMapUpdateInFlight = false;
       bytesInFlight -= request.getMapUpdate().getSerializedSize();
     }
   }
 
   /** Returns whether the bytes in flight were at their bound with {@code finishedRequest}. */
   boolean wasAtBound(HeartbeatRequest finishedRequest) {
-    return bytesInFlight + finishedRequest.getMapUpdate().getSerializedSize()
-        >= MAX_BYTES_IN_FLIGHT;
+    return finishedRequest.hasMapUpdate()
+        && bytesInFlight + finishedRequest.getMapUpdate().getSerializedSize()
+            >= MAX_BYTES_IN_FLIGHT;
   }
 
-  private boolean canSendUpdate(ServerSession session) {
-    return !session.isMapUpdateInFlight
-        && session.mapVersion < publisher.getMap().getVersion()
-        && bytesInFlight < MAX_BYTES_IN_FLIGHT;
+  private boolean hasCapacity(ProcessSession process) {
+    return !process.isMapUpdateInFlight && bytesInFlight < MAX_BYTES_IN_FLIGHT;
+  }
+
+  private static ClusterMapUpdate omitLocations(ClusterMapUpdate update) {
+    return update.toBuilder()
+        .clearLocations()
+        .clearLocationBlocks()
+        .setOmitsLocations(true)
+        .build();
   }
 }

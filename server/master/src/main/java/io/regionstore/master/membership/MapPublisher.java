@@ -11,10 +11,15 @@ import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.ClusterMapUpdate;
 import io.regionstore.protocol.RegionLocation;
 import io.regionstore.protocol.RegionRecord;
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.DerivedValue;
 import io.regionstore.runtime.Futures;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -35,6 +40,13 @@ public final class MapPublisher {
   private final ProcessContext context;
   private final MetadataState state;
   private final ClusterMap map = new ClusterMap();
+  private final Supplier<Set<Address>> advertisedAddresses =
+      new DerivedValue<>(
+          map::getClusterInfo,
+          info ->
+              info.getRegionServerAddressesList().stream()
+                  .map(Address::parse)
+                  .collect(Collectors.toSet()));
   private final Deque<RetainedUpdate> history = new ArrayDeque<>();
 
   private int historyWeight;
@@ -93,14 +105,20 @@ public final class MapPublisher {
     }
   }
 
-  /** Returns the update that brings the copy of {@code server}, which is behind, up to date. */
-  ClusterMapUpdate createUpdate(ServerSession server) {
+  boolean isAdvertised(Address address) {
+    return advertisedAddresses.get().contains(address);
+  }
+
+  /**
+   * Returns the update that brings a copy with {@code mapVersion} and {@code mapDigest} up to date.
+   */
+  ClusterMapUpdate createUpdate(long mapVersion, long mapDigest) {
     ClusterMapUpdate.Builder update = ClusterMapUpdate.newBuilder();
-    long baseVersion = server.mapVersion;
-    long inheritedVersion = baseVersion == 0 ? findVersion(server.mapDigest) : 0;
+    long baseVersion = mapVersion;
+    long inheritedVersion = baseVersion == 0 ? findVersion(mapDigest) : 0;
     if (inheritedVersion > 0) {
       // The server has that version's content from an earlier term.
-      update.setBaseDigest(server.mapDigest);
+      update.setBaseDigest(mapDigest);
       baseVersion = inheritedVersion;
     } else if (!isInHistory(baseVersion)) {
       update.mergeFrom(packedSnapshot);
@@ -111,7 +129,7 @@ public final class MapPublisher {
         .toList()
         .reversed()
         .forEach(retained -> update.mergeFrom(retained.update()));
-    if (update.hasClusterInfo() || server.mapVersion == 0) {
+    if (update.hasClusterInfo() || mapVersion == 0) {
       update.setClusterInfo(map.getClusterInfo()); // mergeFrom concatenates the address lists.
     }
     return update.setBaseVersion(baseVersion).setVersion(map.getVersion()).build();

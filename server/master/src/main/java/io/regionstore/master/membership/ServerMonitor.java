@@ -3,21 +3,16 @@ package io.regionstore.master.membership;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.regionstore.fileservice.client.RemoteServer;
 import io.regionstore.master.clock.ClockVoters;
 import io.regionstore.master.clock.ClusterClock;
 import io.regionstore.master.store.GrowthLimiter;
-import io.regionstore.master.store.MetadataRows;
 import io.regionstore.master.store.MetadataStore;
 import io.regionstore.master.store.RowChange;
-import io.regionstore.master.store.ServerRecord;
 import io.regionstore.master.term.MasterSettings;
 import io.regionstore.master.term.MasterTerm;
 import io.regionstore.metadata.RecentRegionIds;
-import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.GrowthRestriction;
-import io.regionstore.protocol.HeartbeatRequest;
-import io.regionstore.protocol.HeartbeatResponse;
-import io.regionstore.protocol.MemtableUsage;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegionState;
 import io.regionstore.protocol.RegisterRequest;
@@ -31,36 +26,26 @@ import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Registers region servers, sends them heartbeats with the cluster time and map, gathers their
- * reports, and declares them dead.
+ * The rest of the master's view of the region servers. It connects the {@link ServerRegistry},
+ * {@link HeartbeatSender}, {@link ReportCollector}, {@link SchemaBarrier} and {@link HealthPolicy}.
  */
 public final class ServerMonitor {
   /** The size of each list of regions that a takeover opens first. */
   public static final int MAX_PRIORITY_REGION_COUNT = 8_192;
-
-  private static final Logger LOGGER = LoggerFactory.getLogger(ServerMonitor.class);
-  private static final Duration MIN_REPORT_INTERVAL = Duration.ofSeconds(1);
-
-  /** Bounds the periodic reports at 50,000 regions a second. */
-  private static final Duration REPORT_INTERVAL_PER_REGION = Duration.ofNanos(20_000);
 
   /**
    * In a larger cluster, only a region's old and new owner learn of its move before their next
@@ -68,41 +53,24 @@ public final class ServerMonitor {
    */
   private static final int MAX_BROADCAST_SERVER_COUNT = 32;
 
-  /** Above the longest failure timeout with default settings. */
-  private static final Duration PROPAGATION_TIMEOUT = Duration.ofSeconds(20);
-
   private final MasterTerm term;
   private final MetadataStore store;
   private final MapPublisher publisher;
-  private final MapPropagator propagator;
   private final ClusterClock clock;
-  private final ClockVoters clockVoters;
   private final GrowthLimiter growthLimiter;
-  private final Duration heartbeatInterval;
-  private final Duration heartbeatTimeout;
+  private final FailoverProbes probes;
   private final FailureDetector detector;
-  private final ConnectivityDetector connectivity;
-  private final InvalidCertificateDetector certificates = new InvalidCertificateDetector();
-  private final FileServerPartitionDetector partitions = new FileServerPartitionDetector();
-  private final SharedDiskStallDetector diskStalls = new SharedDiskStallDetector();
-  private final StalledLogDetector logStalls = new StalledLogDetector();
-  private final StandbyReports standbyReports;
-  private final Map<Long, ServerSession> sessionsById = new TreeMap<>();
-  private long totalMemtableBytes;
-  private final List<Consumer<ServerSession>> reportListeners = new ArrayList<>();
-  private LongConsumer deathListener = _ -> {};
-  private final Map<Address, ServerWeight> weightsByAddress = new HashMap<>();
+  private final ServerRegistry registry;
+  private final ReportCollector reports;
+  private final SchemaBarrier barrier;
+  private final HeartbeatSender heartbeats;
+  private final HealthPolicy policy;
   private final ReplayPeriod replayPeriod;
   private final RecentRegionIds locatedRegionIds = new RecentRegionIds(MAX_PRIORITY_REGION_COUNT);
-  private long lastJoinNanos;
-  private BooleanSupplier hasFullLogDisks = () -> false;
+  private final List<LongConsumer> suspicionListeners = new ArrayList<>();
 
-  /** The dead servers that can still acknowledge requests, each with its last known map version. */
-  private final Map<Long, Long> mapVersionsByUnfencedId = new TreeMap<>();
-
-  private final MapWaiters locationWaiters = new MapWaiters(this::isPropagated);
-  private final MapWaiters schemaWaiters =
-      new MapWaiters(mapVersion -> streamOutdatedServerIds(mapVersion).findAny().isEmpty());
+  /** The processes that joined and were later found unresponsive, until they respond again. */
+  private final Set<Address> timedOutAddresses = new HashSet<>();
 
   public ServerMonitor(
       MasterTerm term,
@@ -110,85 +78,80 @@ public final class ServerMonitor {
       MapPublisher publisher,
       ClusterClock clock,
       ClockVoters clockVoters,
-      GrowthLimiter growthLimiter) {
+      GrowthLimiter growthLimiter,
+      FailoverProbes probes) {
     this.term = term;
     this.store = store;
     this.publisher = publisher;
     this.clock = clock;
-    this.clockVoters = clockVoters;
     this.growthLimiter = growthLimiter;
-    propagator = new MapPropagator(publisher);
-    heartbeatInterval = term.getSetting(MasterSettings.HEARTBEAT_INTERVAL);
-    Duration failureTimeout = term.getSetting(MasterSettings.FAILURE_TIMEOUT);
-    heartbeatTimeout = failureTimeout.multipliedBy(2);
-    detector = new FailureDetector(heartbeatInterval, failureTimeout, term.getNowNanos());
-    lastJoinNanos = term.getNowNanos();
-    connectivity = new ConnectivityDetector(term, store);
-    standbyReports = new StandbyReports(term);
+    this.probes = probes;
+    detector = probes.getDetector();
+    registry = new ServerRegistry(term, store);
+    reports = new ReportCollector(term, store.getState());
+    barrier = new SchemaBarrier(term, registry);
+    var parts =
+        new HeartbeatSender.Parts(
+            registry, detector, reports, new MapPropagator(publisher), barrier, locatedRegionIds);
+    heartbeats = new HeartbeatSender(term, parts, clock, clockVoters, growthLimiter);
+    policy =
+        new HealthPolicy(
+            registry,
+            detector,
+            new MasterObservations(term, store, probes.getFileService()),
+            term.getSetting(MasterSettings.FAILURE_TIMEOUT));
     replayPeriod = new ReplayPeriod(term::getNowNanos);
   }
 
-  public void start(FailoverProbes probes) {
-    partitions.watchFileServers(probes.getFileService().getDirectory());
-    diskStalls.watchFileServers(probes.getFileService().getDirectory());
-    logStalls.watchFileServers(probes.getFileService().getDirectory(), term.getNowNanos());
-    certificates.watchFileServers(probes.getFileService().getDirectory());
-    hasFullLogDisks = probes.getFileService()::hasFullLogDisks;
-    for (ServerRecord server : store.getState().getServers()) {
-      addSession(server).isFromEarlierTerm = true;
-      detector.addUnresponsiveTime(
-          server.getServerId(), probes.getUnresponsiveDuration(server.getServerId()));
-    }
-    connectivity.startProbing();
+  public void start() {
+    registry.addStoredServers();
+    registry.addDeathListener(_ -> barrier.completeWaiters());
+    reports.addListener(session -> timedOutAddresses.remove(session.getProcessAddress()));
+    detector.setListener(new DetectorListener());
     store.addListener(this::publishChanges);
-    term.runPeriodically(heartbeatInterval, this::runHeartbeatRound);
-    term.runInBackground(clock.awaitAvailable().thenRun(this::pushMap), "the first map update");
+    probes.listFailedServerIds().stream()
+        .flatMap(serverId -> Stream.ofNullable(findSession(serverId)))
+        .forEach(
+            session -> registry.declareDead(session, "it was silent during the master's failover"));
+    Duration interval = term.getSetting(MasterSettings.HEARTBEAT_INTERVAL);
+    term.runPeriodically(interval, () -> runRound(interval));
+    term.runInBackground(
+        clock.awaitAvailable().thenRun(heartbeats::pushMap), "the first map update");
   }
 
   /** Calls {@code listener} after each report. A server's first response includes one. */
   public void addReportListener(Consumer<ServerSession> listener) {
-    reportListeners.add(listener);
+    reports.addListener(listener);
   }
 
   /** Passes the id of each server that is declared dead to {@code listener}. */
-  public void setDeathListener(LongConsumer listener) {
-    deathListener = listener;
+  public void addDeathListener(LongConsumer listener) {
+    registry.addDeathListener(listener);
+  }
+
+  /** Passes the id of each server that falls silent to {@code listener}. No verdict need follow. */
+  public void addSuspicionListener(LongConsumer listener) {
+    suspicionListeners.add(listener);
   }
 
   public CompletableFuture<RegisterResponse> register(RegisterRequest request) {
-    try {
-      Address.parse(request.getAddress());
-    } catch (IllegalArgumentException exception) {
-      return Futures.fail(ErrorCode.INVALID_ARGUMENT, "invalid address: " + exception.getMessage());
-    }
-    return store
-        .transact(
-            edit -> {
-              ServerRecord server =
-                  ServerRecord.newBuilder()
-                      .setServerId(store.getState().allocateServerId(edit))
-                      .setName(request.getName())
-                      .setAddress(request.getAddress())
-                      .setShardIndex(request.getShardIndex())
-                      .build();
-              edit.putRow(MetadataRows.of(server));
-              return server;
-            })
+    return registry
+        .registerServer(request)
         .thenApply(
-            server -> {
-              LOGGER.info("{} registered as serverId={}", server.getName(), server.getServerId());
-              addSession(server);
-              return RegisterResponse.newBuilder().setServerId(server.getServerId()).build();
+            session -> {
+              // The process may be a new one, without a connection for probes.
+              detector.probePeer(session.getProcessAddress());
+              return RegisterResponse.newBuilder().setServerId(session.getId()).build();
             });
   }
 
   public @Nullable ServerSession findSession(long serverId) {
-    return sessionsById.get(serverId);
+    return registry.findSession(serverId);
   }
 
   /** Returns the servers that have responded in this term, in id order. */
   public List<ServerSession> listJoinedServers() {
-    return sessionsById.values().stream().filter(session -> session.hasResponded).toList();
+    return registry.getSessions().stream().filter(ServerSession::isJoined).toList();
   }
 
   /** Returns the joined servers, grouped by the process whose shards they are. */
@@ -200,10 +163,10 @@ public final class ServerMonitor {
         .values();
   }
 
-  /** Returns the healthy servers that new clients can reach, or all if there is none, by id. */
+  /** Returns the healthy servers or, if there is none, the degraded ones, in id order. */
   public List<ServerSession> listAssignableServers() {
-    return partitions.preferConnectedServers(
-        InvalidCertificateDetector.preferValidCertificates(listHealthyServers()));
+    List<ServerSession> servers = listUndrainedServers(HealthPolicy.Health.HEALTHY);
+    return servers.isEmpty() ? listUndrainedServers(HealthPolicy.Health.DEGRADED) : servers;
   }
 
   /**
@@ -212,51 +175,51 @@ public final class ServerMonitor {
    */
   public List<ServerSession> listTakeoverTargets() {
     List<ServerSession> servers = listAssignableServers();
-    if (!servers.isEmpty() || !hasFullLogDisks.getAsBoolean()) {
+    if (!servers.isEmpty() || !probes.getFileService().hasFullLogDisks()) {
       return servers;
     }
-    return InvalidCertificateDetector.preferValidCertificates(
-        listResponsiveServers().stream().filter(partitions::reachesFileServersOfMaster).toList());
-  }
-
-  /** Returns the servers whose regions must all move: stopping ones, and some partitioned ones. */
-  public List<ServerSession> listServersToDrain() {
-    return listJoinedServers().stream()
-        .filter(session -> session.isDraining || partitions.needsDrain(session.getId()))
+    List<String> unreachableNames = probes.getFileService().getDirectory().listMissedServerNames();
+    return listUndrainedServers(HealthPolicy.Health.STALLED).stream()
+        .filter(server -> unreachableNames.containsAll(server.unreachableFileServerNames))
         .toList();
   }
 
-  List<ServerSession> listPartitionedServersToDrain() {
-    return listJoinedServers().stream().filter(it -> partitions.needsDrain(it.getId())).toList();
+  /** Returns the stopping servers, whose regions must all move. */
+  public List<ServerSession> listServersToDrain() {
+    return registry.getSessions().stream().filter(ServerSession::isDraining).toList();
   }
 
-  /** A stopping server loses its regions in any case, so it may use every target. */
-  public boolean canDrainTo(ServerSession source, ServerSession target) {
-    return source.isDraining || partitions.canReadFilesOf(target, source);
+  public List<ServerSession> listStalledServers() {
+    return registry.getSessions().stream().filter(policy::isStalled).toList();
   }
 
-  /** Returns the joined servers that are healthy and whose process is not draining, in id order. */
-  private List<ServerSession> listHealthyServers() {
-    return listResponsiveServers().stream().filter(it -> detector.isHealthy(it.getId())).toList();
-  }
-
-  /** As {@link #listHealthyServers}, but includes the servers whose logs are stalled. */
-  private List<ServerSession> listResponsiveServers() {
-    Set<String> drainingAddresses =
-        sessionsById.values().stream()
-            .filter(session -> session.isDraining)
-            .map(session -> session.record.getAddress())
-            .collect(Collectors.toSet());
-    return listJoinedServers().stream()
-        .filter(session -> !drainingAddresses.contains(session.record.getAddress()))
-        .filter(session -> detector.isResponsive(session.getId()))
-        .filter(session -> !connectivity.isIsolated(session.getId()))
+  /** Describes the calls to file servers that need a relay, for {@code check}. */
+  public List<String> listRelayWarnings() {
+    var namesByCaller = new TreeMap<String, Set<String>>();
+    probes.getFileService().getDirectory().getServers().stream()
+        .filter(RemoteServer::isRelayed)
+        .forEach(
+            it ->
+                namesByCaller
+                    .computeIfAbsent(term.getContext().name(), _ -> new TreeSet<>())
+                    .add(it.getName()));
+    registry.getSessions().stream()
+        .filter(it -> !it.relayedFileServerNames.isEmpty())
+        .forEach(
+            it ->
+                namesByCaller
+                    .computeIfAbsent(it.record.getName(), _ -> new TreeSet<>())
+                    .addAll(it.relayedFileServerNames));
+    return namesByCaller.entrySet().stream()
+        .map(
+            it ->
+                "%s reaches the file servers %s only through another one: repair those links"
+                    .formatted(it.getKey(), it.getValue()))
         .toList();
   }
 
   public Duration getReportInterval() {
-    Duration interval = REPORT_INTERVAL_PER_REGION.multipliedBy(store.getState().getRegionCount());
-    return interval.compareTo(MIN_REPORT_INTERVAL) > 0 ? interval : MIN_REPORT_INTERVAL;
+    return reports.getReportInterval();
   }
 
   public void recordTakeover(long newOwnerId) {
@@ -264,35 +227,9 @@ public final class ServerMonitor {
     requireNonNull(findSession(newOwnerId)).latency.beginGracePeriod();
   }
 
-  /** Returns what a successor of this master continues the servers' failure timeouts from. */
-  public Map<Long, Long> getUnresponsiveMillisByServerId() {
-    var millisByServerId = new TreeMap<>(detector.getUnresponsiveMillisByPeerId());
-    // The revocation of a dead server may not be durable yet.
-    mapVersionsByUnfencedId
-        .keySet()
-        .forEach(id -> millisByServerId.put(id, detector.getTimeout().toMillis()));
-    return millisByServerId;
-  }
-
-  /**
-   * A replay and its clients' backlog can keep a server unresponsive, and its death would spread
-   * them.
-   */
-  public <T> CompletableFuture<T> extendTimeoutForReplay(
-      long serverId, Supplier<CompletableFuture<T>> startReplay) {
-    ServerSession session = findSession(serverId);
-    if (session != null) {
-      // The extension takes effect with a response, so this heartbeat precedes the replay.
-      term.runInBackground(sendHeartbeat(session, /* isReportRequested= */ false), "heartbeat");
-    }
-    CompletableFuture<T> replay = startReplay.get();
-    detector.extendTimeoutForReplay(serverId, replay, heartbeatTimeout);
-    return replay;
-  }
-
   /** Has the regions of a live server recovered as after its death. It then registers again. */
   public void fenceSlowServer(ServerSession session, String reason) {
-    declareDead(session.getId(), reason);
+    registry.declareDead(session, reason);
   }
 
   public GrowthRestriction getGrowthRestriction() {
@@ -303,28 +240,25 @@ public final class ServerMonitor {
     return replayPeriod;
   }
 
-  public boolean isDiskStallShared() {
-    return diskStalls.isStallShared(listJoinedServers());
-  }
-
-  public StandbyReports getStandbyReports() {
-    return standbyReports;
-  }
-
-  /** Returns whether this master has a partition that a healthy server and a standby do not. */
-  public boolean isMasterPartitioned() {
-    return logStalls.isMasterPartitioned()
-        && standbyReports.hasReport(missedNames -> logStalls.isConnected(missedNames.size()));
-  }
-
   /** Returns the stall that the log of a live server had at its last heartbeat, or zero. */
   public Duration getLogStallDuration(long serverId) {
-    ServerSession session = sessionsById.get(serverId);
-    return session == null ? Duration.ZERO : session.logStall;
+    ServerSession session = findSession(serverId);
+    return session == null ? Duration.ZERO : session.getLogStall();
   }
 
-  public Duration computeSharedPauseMargin() {
-    return detector.computeSharedPauseMargin();
+  /** Returns the failure timeout, or more after a delay that most servers have survived. */
+  public Duration computeSharedTimeout() {
+    return detector.computeSharedTimeout();
+  }
+
+  /** Returns what a standby adds to its timeouts because most servers have just been silent. */
+  public Duration computeSharedSilenceTimeout() {
+    return detector.computeSharedSilenceTimeout();
+  }
+
+  /** See {@link HealthPolicy#canServeWithNewConnections}. */
+  public boolean canServeWithNewConnections() {
+    return policy.canServeWithNewConnections();
   }
 
   /** Returns the regions that clients have looked up last, at any server. */
@@ -333,17 +267,28 @@ public final class ServerMonitor {
   }
 
   public long getLastJoinNanos() {
-    return lastJoinNanos;
+    return heartbeats.getLastJoinNanos();
   }
 
+  /**
+   * Returns whether there are serving or timed-out processes, and each has been unresponsive for
+   * the failure timeout plus {@code timeoutExtension}.
+   */
   public boolean areAllServersUnresponsive(Duration timeoutExtension) {
-    return detector.areAllUnresponsive(timeoutExtension);
+    Duration timeout = detector.computeSharedTimeout().plus(timeoutExtension);
+    return registry.getSessions().stream()
+            .filter(registry::mayBeServing)
+            .allMatch(
+                it ->
+                    detector.getUnresponsiveDuration(it.getProcessAddress()).compareTo(timeout) > 0)
+        && (!timedOutAddresses.isEmpty()
+            || registry.getSessions().stream().anyMatch(registry::mayBeServing));
   }
 
   /** Returns whether a server has yet to join, and no heartbeat of this term has succeeded. */
   public boolean isClusterStarting() {
-    return sessionsById.values().stream().noneMatch(session -> session.hasResponded)
-        && sessionsById.values().stream().anyMatch(session -> !mayBeServing(session));
+    return registry.getSessions().stream().noneMatch(ServerSession::isJoined)
+        && !registry.getSessions().stream().allMatch(registry::mayBeServing);
   }
 
   /**
@@ -351,16 +296,8 @@ public final class ServerMonitor {
    * present map, or its log is fenced. Fails with {@code OUTCOME_UNKNOWN} after a timeout.
    */
   public CompletableFuture<Void> awaitMapPropagated() {
-    pushMap();
-    long mapVersion = publisher.getMap().getVersion();
-    return term.applyTimeout(
-        schemaWaiters.addWaiter(mapVersion),
-        PROPAGATION_TIMEOUT,
-        () ->
-            new StoreException(
-                ErrorCode.OUTCOME_UNKNOWN,
-                "the schema change is committed, but serverIds=%s lack it and are not fenced yet"
-                    .formatted(streamOutdatedServerIds(mapVersion).limit(10).toList())));
+    heartbeats.pushMap();
+    return barrier.awaitSchemas(publisher.getMap().getVersion());
   }
 
   /**
@@ -369,29 +306,32 @@ public final class ServerMonitor {
    */
   public CompletableFuture<Void> awaitLocationsPropagated() {
     if (!isTooLargeForBroadcasts()) {
-      pushMap();
+      heartbeats.pushMap();
     }
-    return term.bind(locationWaiters.addWaiter(publisher.getMap().getVersion()));
+    return barrier.awaitLocations(publisher.getMap().getVersion());
   }
 
   /** Makes schema changes wait for the fence of a server that an earlier term has revoked. */
   public void recordUnfencedServer(long serverId) {
-    mapVersionsByUnfencedId.put(serverId, 0L);
+    registry.recordUnfencedServer(serverId);
   }
 
   /** Returns the live servers, and the dead ones that can still acknowledge requests. */
   List<Long> listUnfencedServerIds() {
-    return Stream.concat(sessionsById.keySet().stream(), mapVersionsByUnfencedId.keySet().stream())
+    return Stream.concat(
+            registry.getSessions().stream().map(ServerSession::getId),
+            registry.getMapVersionsByUnfencedId().keySet().stream())
         .toList();
   }
 
   boolean isUnfenced(long serverId) {
-    return sessionsById.containsKey(serverId) || mapVersionsByUnfencedId.containsKey(serverId);
+    return findSession(serverId) != null
+        || registry.getMapVersionsByUnfencedId().containsKey(serverId);
   }
 
   public void recordFence(long serverId) {
-    mapVersionsByUnfencedId.remove(serverId);
-    schemaWaiters.completeWaiters();
+    registry.recordFence(serverId);
+    barrier.completeWaiters();
   }
 
   /** Returns the durable version of a table's schema, or 0 if it has none. */
@@ -400,31 +340,27 @@ public final class ServerMonitor {
     return schema == null ? 0 : schema.getVersion();
   }
 
-  private boolean isTooLargeForBroadcasts() {
-    return sessionsById.size() > MAX_BROADCAST_SERVER_COUNT;
-  }
-
   /** Completes once every live server has sent a new report or has failed to. */
   public CompletableFuture<Void> refreshReports() {
     return Futures.awaitAll(
-        List.copyOf(sessionsById.values()).stream()
-            .filter(this::mayBeServing)
-            .map(session -> sendHeartbeat(session, /* isReportRequested= */ true))
+        registry.listProcesses().stream()
+            .filter(process -> process.shards.stream().anyMatch(registry::mayBeServing))
+            .map(heartbeats::fetchReports)
             .toList());
   }
 
   /** Makes the next periodic heartbeat to {@code serverId} request a report. */
   public void requestReport(long serverId) {
-    ServerSession session = sessionsById.get(serverId);
+    ServerSession session = findSession(serverId);
     // A server that lacks a schema would only reject its regions again.
-    if (session != null && session.mapVersion >= publisher.getLastSchemaChangeVersion()) {
-      session.nextReportNanos = term.getNowNanos();
+    if (session != null && session.getMapVersion() >= publisher.getLastSchemaChangeVersion()) {
+      reports.markReportDue(session);
     }
   }
 
   /** Returns whether the owner of {@code record} is alive, and last reported it as open. */
   public boolean isServed(RegionRecord record) {
-    ServerSession owner = sessionsById.get(record.getOwnerId());
+    ServerSession owner = findSession(record.getOwnerId());
     RegionLoad load = owner == null ? null : owner.load.regionsById().get(record.getRegionId());
     return load != null && load.report().getState() != RegionState.OPENING;
   }
@@ -435,7 +371,7 @@ public final class ServerMonitor {
    */
   public <Q, R> CompletableFuture<R> callServer(
       long serverId, RpcMethod<Q, R> method, Q request, Duration timeout) {
-    ServerSession session = sessionsById.get(serverId);
+    ServerSession session = findSession(serverId);
     if (session == null) {
       return Futures.fail(
           ErrorCode.UNAVAILABLE,
@@ -455,264 +391,71 @@ public final class ServerMonitor {
                 });
   }
 
-  private ServerSession addSession(ServerRecord server) {
-    var session = new ServerSession(server, term.getNowNanos());
-    session.weight =
-        weightsByAddress.merge(
-            session.address,
-            session.weight,
-            (previous, initial) -> previous.getLostWeight() > 0 ? previous : initial);
-    sessionsById.put(session.getId(), session);
-    detector.addPeer(session.getId(), server.getAddress(), mayBeServing(session));
-    return session;
+  private List<ServerSession> listUndrainedServers(HealthPolicy.Health health) {
+    Set<String> drainingAddresses =
+        listServersToDrain().stream().map(it -> it.record.getAddress()).collect(Collectors.toSet());
+    return registry.getSessions().stream()
+        .filter(
+            it ->
+                policy.getHealth(it) == health
+                    && !drainingAddresses.contains(it.record.getAddress()))
+        .toList();
   }
 
-  private boolean mayBeServing(ServerSession session) {
-    return session.hasResponded || store.getState().getOwnerIds().contains(session.getId());
+  private boolean isTooLargeForBroadcasts() {
+    return registry.getSessions().size() > MAX_BROADCAST_SERVER_COUNT;
   }
 
   private void publishChanges(List<RowChange> changes) {
     publisher.publishChanges(changes);
     List<RowChange> ownerChanges = changes.stream().filter(RowChange::isOwnerChange).toList();
-    if (isTooLargeForBroadcasts()) {
+    // A dead owner redirects no client, so its clients wait for the lookup servers.
+    if (ownerChanges.stream()
+        .anyMatch(
+            it ->
+                !isTooLargeForBroadcasts()
+                    || findSession(it.oldRow().getRegion().getOwnerId()) == null)) {
+      registry.listProcesses().forEach(heartbeats::pushLocations);
+    } else {
       ownerChanges.stream()
           .flatMap(change -> Stream.of(change.oldRow(), change.newRow()))
           .flatMap(row -> Stream.ofNullable(findSession(row.getRegion().getOwnerId())))
-          .forEach(
-              owner -> {
-                owner.urgentMapVersion = publisher.getMap().getVersion();
-                pushMapTo(owner);
-              });
-    } else if (!ownerChanges.isEmpty()) {
-      pushMap();
+          .forEach(owner -> heartbeats.pushLocations(registry.getProcess(owner)));
     }
   }
 
-  private void pushMap() {
-    propagator.markCurrentVersionUrgent();
-    List.copyOf(sessionsById.values()).forEach(this::pushMapTo);
-  }
-
-  private void pushMapTo(ServerSession session) {
-    if (canSendTime(session) && propagator.canSendUrgentUpdate(session)) {
-      term.runInBackground(sendHeartbeat(session, /* isReportRequested= */ false), "heartbeat");
-    }
-  }
-
-  private void runHeartbeatRound() {
-    growthLimiter.refreshState();
-    long nowNanos = term.getNowNanos();
-    if (isAnyLogStalled()) {
-      diskStalls.refreshStatuses();
-    }
-    detector.setDiskStallShared(isDiskStallShared());
-    detector
-        .detectFailures(nowNanos)
-        .forEach(verdict -> declareDead(verdict.peerId(), verdict.reason()));
-    connectivity
-        .detectFailures(listJoinedServers())
-        .forEach(
-            serverId -> declareDead(serverId, "it cannot call the coordinators or the master"));
-    certificates
-        .detectFailures(listJoinedServers(), listHealthyServers(), store.getState(), nowNanos)
-        .forEach(serverId -> declareDead(serverId, "its certificate is not valid"));
-    partitions
-        .detectFailures(
-            listJoinedServers(),
-            listHealthyServers(),
-            store.getState(),
-            getReportInterval(),
-            nowNanos)
-        .forEach(serverId -> declareDead(serverId, "it reaches too few file servers"));
-    logStalls
-        .detectFailures(
-            isDiskStallShared() ? List.of() : listStalledServers(),
-            listHealthyServers(),
-            store.getState(),
-            getReportInterval(),
-            nowNanos)
-        .forEach(id -> declareDead(id, "its log is stalled, and it reaches too few file servers"));
+  private void runRound(Duration interval) {
+    policy
+        .advanceSymptoms(interval, getReportInterval())
+        .forEach(verdict -> registry.declareDead(verdict.server(), verdict.reason()));
     publisher.publishServers(
-        sessionsById.values().stream().filter(this::mayBeServing).map(session -> session.record));
-    for (ServerSession session : List.copyOf(sessionsById.values())) {
-      boolean isReportDue = !session.hasResponded || nowNanos - session.nextReportNanos >= 0;
-      if (isReportDue) {
-        session.nextReportNanos = nowNanos + getReportInterval().toNanos();
+        registry.getSessions().stream()
+            .filter(registry::mayBeServing)
+            .map(session -> session.record));
+    heartbeats.runRound();
+  }
+
+  private final class DetectorListener implements FailureDetector.Listener {
+    @Override
+    public void handleSuspicion(Address address) {
+      if (term.isActive()) {
+        registry
+            .listShards(address)
+            .forEach(shard -> suspicionListeners.forEach(it -> it.accept(shard.getId())));
       }
-      term.runInBackground(sendHeartbeat(session, isReportDue), "heartbeat");
     }
-  }
 
-  private boolean isAnyLogStalled() {
-    return isStall(store.getStallDuration()) || !listStalledServers().isEmpty();
-  }
-
-  public List<ServerSession> listStalledServers() {
-    return sessionsById.values().stream().filter(session -> isStall(session.logStall)).toList();
-  }
-
-  private boolean isStall(Duration logWait) {
-    return logWait.compareTo(detector.getTimeout().dividedBy(2)) > 0;
-  }
-
-  private boolean canSendTime(ServerSession session) {
-    return session.hasResponded && clock.isAvailable();
-  }
-
-  /** Sends one heartbeat. The future completes normally once its outcome has been processed. */
-  private CompletableFuture<Void> sendHeartbeat(ServerSession session, boolean isReportRequested) {
-    HeartbeatRequest.Builder builder =
-        HeartbeatRequest.newBuilder()
-            .setServerId(session.getId())
-            .setMasterTerm(term.getNumber())
-            .setIsClusterTimeLowerBound(!clock.isSynchronized())
-            .setMaxClusterTimeLagMicros(clock.getMaxLagMicros())
-            .setGrowthRestriction(growthLimiter.getRestriction())
-            .setMemtableUsage(
-                MemtableUsage.newBuilder()
-                    .setServerCount(sessionsById.size())
-                    .setTotalBytes(totalMemtableBytes)
-                    .setOwnBytes(session.memtableBytes))
-            .setIsInSlowStart(session.weight.startPhase != SlowStart.Phase.READY)
-            .setIsReportRequested(isReportRequested);
-    // A server that has a map serves requests, so the first map goes with the cluster time.
-    if (canSendTime(session)) {
-      clock.attachTimes(builder, session.maxMonotonicLeadMicros);
-      propagator.attachUpdate(session, builder);
-      builder.setMinLookupMapVersion(Math.max(1, publisher.getLastSchemaChangeVersion()));
+    @Override
+    public void checkFailures() {
+      if (!term.isActive()) {
+        return;
+      }
+      for (HealthPolicy.Verdict verdict : policy.findUnresponsiveServers()) {
+        if (verdict.server().isJoined()) {
+          timedOutAddresses.add(verdict.server().getProcessAddress());
+        }
+        registry.declareDead(verdict.server(), verdict.reason());
+      }
     }
-    HeartbeatRequest request = builder.build();
-    Duration timeout = heartbeatTimeout;
-    if (MapPropagator.hasLargeUpdate(request)) {
-      timeout = timeout.multipliedBy(2);
-      detector.extendTimeout(session.getId(), heartbeatTimeout);
-    }
-    long sendNanos = term.getNowNanos();
-    return term.getContext()
-        .transport()
-        .call(session.address, ClusterMethods.HEARTBEAT, request, timeout)
-        .handle(
-            (response, failure) -> {
-              propagator.finishUpdate(session, request);
-              if (term.isActive() && sessionsById.containsKey(session.getId())) {
-                if (failure == null) {
-                  processResponse(session, request, response, sendNanos);
-                } else {
-                  processFailure(session, failure);
-                }
-              }
-              return session;
-            })
-        .thenAccept(_ -> {});
-  }
-
-  private void processResponse(
-      ServerSession session, HeartbeatRequest request, HeartbeatResponse response, long sendNanos) {
-    long nowNanos = term.getNowNanos();
-    boolean isFirstResponse = !session.hasResponded;
-    if (isFirstResponse) {
-      session.hasResponded = true;
-      lastJoinNanos = nowNanos;
-    }
-    session.logStall = Duration.ofMillis(response.getLogStallMillis());
-    detector.recordResponse(session.getId(), session.logStall);
-    clockVoters.recordHeartbeat(session.record, response, sendNanos);
-    session.maxMonotonicLeadMicros = nowNanos / 1_000 - response.getMonotonicClockMicros();
-    if (response.getTimeoutExtensionMillis() > 0) {
-      session.latency.beginGracePeriod();
-      detector.extendTimeout(
-          session.getId(), Duration.ofMillis(response.getTimeoutExtensionMillis()));
-    }
-    session.isDraining |= response.getIsDraining();
-    totalMemtableBytes += response.getMemtableBytes() - session.memtableBytes;
-    session.memtableBytes = response.getMemtableBytes();
-    session.isNewProcess = response.getIsNewProcess();
-    session.isWarmingUp = response.getIsWarmingUp();
-    session.isDisconnected = response.getIsDisconnected();
-    session.hasInvalidCertificate = response.getHasInvalidCertificate();
-    if (!MapPropagator.hasLargeUpdate(request)) {
-      session.latency.recordRoundTrip(nowNanos - sendNanos);
-    }
-    session.mapDigest = response.getMapDigest();
-    response.getLocatedRegionIdsList().forEach(locatedRegionIds::addId);
-    boolean hasNewerMap = response.getMapVersion() > session.mapVersion;
-    // Responses can overtake each other, and a map's version never falls within a term.
-    session.mapVersion = Math.max(session.mapVersion, response.getMapVersion());
-    if (propagator.wasAtBound(request) || isFirstResponse) {
-      // Either can release an update that was withheld from another server.
-      List.copyOf(sessionsById.values()).forEach(this::pushMapTo);
-    } else {
-      pushMapTo(session);
-    }
-    if (request.getIsReportRequested()) {
-      session.load =
-          session.load.advance(
-              response.getRegionsList(), (nowNanos - session.lastReportNanos) / 1e9);
-      session.lastReportNanos = nowNanos;
-      session.liveFileServerCount = response.getLiveFileServerCount();
-      session.operationalFileServers.recordCount(
-          response.getOperationalFileServerCount(), nowNanos);
-      session.unreachableFileServerNames = response.getUnreachableFileServerNamesList();
-      session.splits = response.getSplitsList();
-      session.requests = response.getRequests();
-      session.latency.recordReport(session.requests);
-      reportListeners.forEach(listener -> listener.accept(session));
-    }
-    if (hasNewerMap) {
-      locationWaiters.completeWaiters();
-      schemaWaiters.completeWaiters();
-    }
-  }
-
-  private void processFailure(ServerSession session, Throwable failure) {
-    switch (StoreException.getCode(failure)) {
-      case CONNECTION_REFUSED, NOT_FOUND ->
-          declareDead(session.getId(), String.valueOf(Futures.unwrap(failure).getMessage()));
-      case FENCED -> term.end(session.record.getName() + " has seen a later term");
-      default -> {} // The detector measures the unresponsive time.
-    }
-  }
-
-  private void declareDead(long serverId, String reason) {
-    ServerSession session = sessionsById.remove(serverId);
-    if (session == null) {
-      return;
-    }
-    LOGGER.info("{} with serverId={} is dead: {}", session.record.getName(), serverId, reason);
-    totalMemtableBytes -= session.memtableBytes;
-    detector.removePeer(serverId);
-    if (session.weight.getLostWeight() == 0) {
-      weightsByAddress.remove(session.address, session.weight);
-    }
-    if (mayUseSchemas(session)) {
-      mapVersionsByUnfencedId.put(serverId, session.mapVersion);
-    }
-    deathListener.accept(serverId);
-    session.pendingCalls.failAll(
-        new StoreException(ErrorCode.OUTCOME_UNKNOWN, session.record.getName() + " is dead"));
-    locationWaiters.completeWaiters();
-  }
-
-  /**
-   * A server without region records can still serve lookups, and the regions of a dropped table.
-   */
-  private boolean mayUseSchemas(ServerSession session) {
-    return session.isFromEarlierTerm || mayBeServing(session);
-  }
-
-  /** Returns the servers that can acknowledge requests with a map below {@code mapVersion}. */
-  private Stream<Long> streamOutdatedServerIds(long mapVersion) {
-    return Stream.concat(
-        mapVersionsByUnfencedId.entrySet().stream()
-            .filter(entry -> entry.getValue() < mapVersion)
-            .map(Map.Entry::getKey),
-        sessionsById.values().stream()
-            .filter(session -> session.mapVersion < mapVersion && mayUseSchemas(session))
-            .map(ServerSession::getId));
-  }
-
-  private boolean isPropagated(long mapVersion) {
-    return sessionsById.values().stream()
-        .allMatch(session -> session.mapVersion >= mapVersion || !mayBeServing(session));
   }
 }

@@ -2,17 +2,30 @@ package io.regionstore.master.membership;
 
 import io.regionstore.master.store.ServerRecord;
 import io.regionstore.protocol.RequestReport;
+import io.regionstore.protocol.ShardStatus;
 import io.regionstore.protocol.SplitReport;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.PendingFutures;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 
 /**
- * What this term knows of one shard of a live region server. Only {@link ServerMonitor} assigns its
- * fields.
+ * What this term knows of one shard of a region server. A session starts as {@link Registered},
+ * becomes {@link Joined} with its first response, and ends as {@link Dead} from either state.
  */
 public final class ServerSession {
+  private sealed interface State {}
+
+  /** A server that registered in an earlier term may serve by that term's map. */
+  private record Registered(boolean isFromEarlierTerm) implements State {}
+
+  private record Joined(ShardStatus lastStatus) implements State {}
+
+  /** The server gets no more calls. It can acknowledge requests until its log is fenced. */
+  private record Dead() implements State {}
+
   public final ServerRecord record;
   public final Address address;
 
@@ -20,60 +33,102 @@ public final class ServerSession {
   final PendingFutures pendingCalls = new PendingFutures();
 
   public final LatencyTracker latency = new LatencyTracker();
-  final FileServerCountTracker operationalFileServers = new FileServerCountTracker();
 
   /** A slow server keeps it in its next session. */
-  public ServerWeight weight = new ServerWeight();
+  public final ServerWeight weight;
 
-  /** Whether the server has responded to a heartbeat of this term. */
-  boolean hasResponded;
+  /** For how long each present symptom has counted. Only {@link HealthPolicy} uses it. */
+  final Map<Symptom, Long> nanosBySymptom = new EnumMap<>(Symptom.class);
 
-  /** Whether the server registered in an earlier term, and so may serve by that term's map. */
-  boolean isFromEarlierTerm;
-
-  public boolean isDraining;
-  public boolean isNewProcess;
-  boolean isWarmingUp;
-  boolean isDisconnected;
-  boolean hasInvalidCertificate;
-  public int liveFileServerCount;
-
-  /** From the last report. A server of an earlier release reports none. */
-  List<String> unreachableFileServerNames = List.of();
-
-  /** From the last heartbeat response. */
-  long memtableBytes;
-
-  public long mapVersion;
-
-  /** The last version that changed this server's regions, in a cluster too large for broadcasts. */
-  long urgentMapVersion;
-
-  /** An upper bound on the master's monotonic clock minus the server's. */
-  long maxMonotonicLeadMicros;
-
-  long mapDigest;
-  boolean isMapUpdateInFlight;
+  // The last report. Only ReportCollector assigns these.
   public ServerLoad load;
   public List<SplitReport> splits = List.of();
   public RequestReport requests = RequestReport.getDefaultInstance();
-  public Duration logStall = Duration.ZERO;
+  List<String> unreachableFileServerNames = List.of();
+  List<String> relayedFileServerNames = List.of();
   long lastReportNanos;
   long nextReportNanos;
 
-  public ServerSession(ServerRecord record, long nowNanos) {
+  private State state;
+
+  public ServerSession(
+      ServerRecord record, ServerWeight weight, boolean isFromEarlierTerm, long nowNanos) {
     this.record = record;
-    address = parseAddress(record);
+    this.weight = weight;
+    state = new Registered(isFromEarlierTerm);
+    address = Address.parse(record.getAddress()).withShardIndex(record.getShardIndex());
     load = ServerLoad.of(record.getServerId(), List.of());
     lastReportNanos = nowNanos;
     nextReportNanos = nowNanos;
   }
 
-  static Address parseAddress(ServerRecord record) {
-    return Address.parse(record.getAddress()).withShardIndex(record.getShardIndex());
-  }
-
   public long getId() {
     return record.getServerId();
+  }
+
+  Address getProcessAddress() {
+    return address.withShardIndex(0);
+  }
+
+  boolean isJoined() {
+    return state instanceof Joined;
+  }
+
+  boolean isDead() {
+    return state instanceof Dead;
+  }
+
+  /** Returns whether a master may have sent schemas to this live server. */
+  boolean mayHaveSchemas() {
+    return switch (state) {
+      case Registered(boolean isFromEarlierTerm) -> isFromEarlierTerm;
+      case Joined _ -> true;
+      case Dead _ -> throw createDeadStateError();
+    };
+  }
+
+  /** Returns the last status without its report, or an empty one unless the server is joined. */
+  public ShardStatus getStatus() {
+    return state instanceof Joined(var lastStatus) ? lastStatus : ShardStatus.getDefaultInstance();
+  }
+
+  public boolean isDraining() {
+    return getStatus().getIsDraining();
+  }
+
+  public boolean isNewProcess() {
+    return getStatus().getIsNewProcess();
+  }
+
+  public long getMapVersion() {
+    return getStatus().getMapVersion();
+  }
+
+  public Duration getLogStall() {
+    return Duration.ofMillis(getStatus().getLogStallMillis());
+  }
+
+  /**
+   * Responses can overtake each other, but no drain ends, and no map version falls within a term.
+   */
+  void recordStatus(ShardStatus status) {
+    if (isDead()) {
+      throw createDeadStateError();
+    }
+    state =
+        new Joined(
+            status.toBuilder()
+                .clearReport()
+                .setIsDraining(status.getIsDraining() || isDraining())
+                .setMapVersion(Math.max(status.getMapVersion(), getMapVersion()))
+                .build());
+  }
+
+  void markDead() {
+    state = new Dead();
+  }
+
+  private IllegalStateException createDeadStateError() {
+    return new IllegalStateException("serverId=%d is dead".formatted(getId()));
   }
 }

@@ -40,7 +40,11 @@ public final class SlowServerDetector {
               || replayPeriod.isBalancingSuspended()
               || (hasGrace && sample.isOutlier(median));
       server.weight.update(
-          sample, median, server.isWarmingUp, isTransient, Math.max(0, maxDecrease));
+          sample,
+          median,
+          server.getStatus().getIsWarmingUp(),
+          isTransient,
+          Math.max(0, maxDecrease));
       if (server.weight.getValue() < previousWeight) {
         maxDecrease -= previousWeight - server.weight.getValue();
         demotionCount++;

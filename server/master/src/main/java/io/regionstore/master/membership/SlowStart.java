@@ -26,7 +26,7 @@ public final class SlowStart {
     if (weight.startPhase == Phase.READY) {
       return;
     }
-    if (!server.isNewProcess) {
+    if (!server.isNewProcess()) {
       weight.startPhase = Phase.READY;
       return;
     }

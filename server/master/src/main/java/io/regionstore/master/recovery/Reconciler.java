@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /**
  * Asks each live server to open the regions that it owns and does not host. It keeps no state that
@@ -155,14 +154,9 @@ public final class Reconciler {
   }
 
   private CompletableFuture<Empty> sendOpenRequest(OpenRegionsRequest request) {
-    Supplier<CompletableFuture<Empty>> call =
-        () ->
-            monitor.callServer(
-                request.getServerId(), ClusterMethods.OPEN_REGIONS, request, OPEN_TIMEOUT);
     CompletableFuture<Empty> opening =
-        request.getRecordsList().stream().anyMatch(Reconciler::needsReplay)
-            ? monitor.extendTimeoutForReplay(request.getServerId(), call)
-            : call.get();
+        monitor.callServer(
+            request.getServerId(), ClusterMethods.OPEN_REGIONS, request, OPEN_TIMEOUT);
     return opening.whenComplete(
         (response, failure) -> {
           if (failure != null && state.findServer(request.getServerId()) != null) {

@@ -50,11 +50,6 @@ public final class ServerRecovery {
   /** How long the opening of one batch may delay the next takeover from the same server. */
   private static final Duration BATCH_OPEN_TIMEOUT = Duration.ofSeconds(5);
 
-  private static final Duration MIN_FENCE_TIMEOUT = Duration.ofSeconds(10);
-
-  /** A process probes five file servers a second, so its count of live ones lags by this each. */
-  private static final Duration FENCE_TIMEOUT_PER_FILE_SERVER = Duration.ofMillis(200);
-
   private final MasterTerm term;
   private final MetadataStore store;
   private final MetadataState state;
@@ -91,7 +86,10 @@ public final class ServerRecovery {
   }
 
   public void start() {
-    monitor.setDeathListener(this::recoverServer);
+    monitor.addDeathListener(this::recoverServer);
+    monitor.addSuspicionListener(
+        serverId ->
+            term.runInBackground(followers.prepareTakeover(serverId), "preparing a takeover"));
     scheduler.start();
     followers.start();
     // An earlier term may have revoked these servers, and ended before it fenced them.
@@ -132,31 +130,18 @@ public final class ServerRecovery {
                 failuresByOwnerId.put(
                     server.getId(),
                     "the log of %s has been stalled for %d s"
-                        .formatted(server.record.getName(), server.logStall.toSeconds())));
+                        .formatted(server.record.getName(), server.getLogStall().toSeconds())));
     failuresByOwnerId.putAll(fenceFailuresByLogId);
     return failuresByOwnerId;
   }
 
-  /**
-   * Returns whether a fence has timed out while most region servers reach more file servers than
-   * {@code liveFileServerCount}, which is this master's count, or while one has done so for long.
-   */
-  public boolean isFenceBlockedByPartition(int liveFileServerCount) {
-    long timeoutNanos =
-        MIN_FENCE_TIMEOUT
-            .plus(FENCE_TIMEOUT_PER_FILE_SERVER.multipliedBy(liveFileServerCount))
-            .toNanos();
-    if (fenceStartNanosByLogId.values().stream()
-        .noneMatch(startNanos -> term.getNowNanos() - startNanos > timeoutNanos)) {
-      return false;
-    }
-    List<ServerSession> servers = monitor.listJoinedServers();
-    return monitor.isMasterPartitioned()
-        || 2
-                * servers.stream()
-                    .filter(server -> server.liveFileServerCount > liveFileServerCount)
-                    .count()
-            > servers.size();
+  /** Returns for how long the oldest fence in progress has run, or zero. */
+  public Duration getOldestFenceAge() {
+    return Duration.ofNanos(
+        fenceStartNanosByLogId.values().stream()
+            .mapToLong(startNanos -> term.getNowNanos() - startNanos)
+            .max()
+            .orElse(0));
   }
 
   /** Steps 1 to 5, unless they are in progress. */

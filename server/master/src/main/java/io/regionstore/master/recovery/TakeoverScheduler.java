@@ -97,7 +97,7 @@ final class TakeoverScheduler {
   /** A new process replays several times as slowly, so it is left out if enough others exist. */
   private List<Long> chooseNewOwnerIds(List<ServerSession> servers) {
     List<ServerSession> warmServers =
-        servers.stream().filter(server -> !server.isNewProcess).toList();
+        servers.stream().filter(server -> !server.isNewProcess()).toList();
     List<ServerSession> candidates =
         warmServers.size() >= MIN_WARM_SERVERS_PER_LOG * peakDeadOwnerCount ? warmServers : servers;
     int fanOut = TakeoverPlacement.chooseFanOut(candidates, peakDeadOwnerCount);

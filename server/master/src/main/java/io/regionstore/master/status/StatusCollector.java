@@ -128,8 +128,8 @@ public final class StatusCollector {
     return new ClusterStatusView.Server(
         shards.getLast().record.getName(),
         shards.getLast().record.getAddress(),
-        shards.getLast().isDraining,
-        Collections.max(shards.stream().map(shard -> shard.logStall).toList()),
+        shards.getLast().isDraining(),
+        Collections.max(shards.stream().map(ServerSession::getLogStall).toList()),
         shards.stream()
             .collect(Collectors.toMap(ServerSession::getId, shard -> shard.load.regionsById())));
   }

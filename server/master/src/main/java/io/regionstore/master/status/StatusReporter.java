@@ -82,7 +82,7 @@ public final class StatusReporter {
                     .setName(server.record.getName())
                     .setAddress(server.record.getAddress())
                     .setRegionCount(records.size())
-                    .setIsDraining(server.isDraining));
+                    .setIsDraining(server.isDraining()));
             long onlineCount = records.stream().filter(monitor::isServed).count();
             status.setOnlineRegionCount(status.getOnlineRegionCount() + (int) onlineCount);
           }

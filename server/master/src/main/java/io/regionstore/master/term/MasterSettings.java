@@ -19,8 +19,7 @@ public final class MasterSettings {
       definePositiveDuration(
           "master.failure-timeout",
           "1s",
-          "How long a region server or the active master may be unresponsive before it is replaced. It"
-              + " rises up to tenfold while many servers are unresponsive together.");
+          "How long a region server or the active master may be silent before it is replaced. An eighth suffices if a second host finds it silent too, and a blocked event loop may take three times as long. It rises after recent pauses, and while many servers are silent together.");
   public static final Setting<Duration> GARBAGE_DELAY =
       Setting.ofDuration(
           "master.garbage-delay",

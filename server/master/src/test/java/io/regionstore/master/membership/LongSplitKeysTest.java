@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.regionstore.master.store.MetadataFixture;
 import io.regionstore.master.store.MetadataSize;
-import io.regionstore.master.store.ServerRecord;
 import io.regionstore.master.store.TableQuota;
 import io.regionstore.master.term.MasterTerm;
 import io.regionstore.metadata.RecordTransitions;
@@ -43,9 +42,8 @@ class LongSplitKeysTest {
       publisher.publishChanges(fixture.changeLog);
       simulation.runFor(Duration.ofMillis(1));
     }
-
-    var newServer = new ServerSession(ServerRecord.newBuilder().setAddress("host:1").build(), 0);
-    assertThat(publisher.createUpdate(newServer).getSerializedSize()).isLessThan(9 << 20);
+    assertThat(publisher.createUpdate(/* mapVersion= */ 0, /* mapDigest= */ 0).getSerializedSize())
+        .isLessThan(9 << 20);
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -24,9 +25,22 @@ class SuccessivePausesTest {
   private static final int ROW_COUNT = 10;
 
   @ParameterizedTest
+  @ValueSource(ints = {1_000, 500})
+  void recoversWithin2SecondsFromUpToFourPauses(int timeoutMillis) {
+    assertThat(measureStall(timeoutMillis)).isLessThan(MAX_STALL);
+  }
+
+  /** With eight pauses, a server is paused again while its first pause raises its timeout. */
+  @Test
   @Tag("expected-failure")
-  @ValueSource(ints = {1_000, 500, 250})
-  void recoversWithin2SecondsAtAnyFailureTimeout(int timeoutMillis) {
+  void recoversWithin2SecondsFromEightPauses() {
+    Duration stall = measureStall(/* timeoutMillis= */ 250);
+
+    assertThatThrownBy(() -> assertThat(stall).isLessThan(MAX_STALL))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private static Duration measureStall(int timeoutMillis) {
     var cluster =
         new TestCluster(
             1,
@@ -56,7 +70,6 @@ class SuccessivePausesTest {
     Duration stall = Duration.ofNanos(simulation.getNowNanos() - startNanos);
 
     assertThat(pausedOwners).hasSize((int) pauseCount);
-    assertThatThrownBy(() -> assertThat(stall).isLessThan(MAX_STALL))
-        .isInstanceOf(AssertionError.class);
+    return stall;
   }
 }

@@ -1,7 +1,6 @@
 package io.regionstore.master.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.master.TestCluster;
 import io.regionstore.rpc.Address;
@@ -15,7 +14,6 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,10 +54,10 @@ class MachineLossTest {
   }
 
   @Test
-  void keepsServerWhosePauseSpansTheFailoverAndIsShorterThanTheTimeout() {
-    cluster.getActiveMaster().pause();
+  void keepsServerWhoseEventLoopIsBlockedDuringTheFailover() {
+    cluster.getActiveMaster().blockEventLoop();
     simulation.runFor(Duration.ofMillis(100));
-    cluster.getProcess("server-0").pause();
+    cluster.getProcess("server-0").blockEventLoop();
     simulation.runFor(Duration.ofMillis(990));
     cluster.getProcess("server-0").resume();
 
@@ -106,12 +104,12 @@ class MachineLossTest {
   }
 
   @Test
-  void waitsLongerForAMasterThatHasJustSurvivedALongPause() {
+  void keepsMasterWhoseEventLoopIsBlockedRepeatedly() {
     long firstTerm = cluster.getMasterRecord().getTerm();
     SimulatedProcess master = cluster.getActiveMaster();
 
     for (int pauseMillis : new int[] {700, 1400}) {
-      master.pause();
+      master.blockEventLoop();
       simulation.runFor(Duration.ofMillis(pauseMillis));
       master.resume();
       simulation.runFor(Duration.ofSeconds(1));
@@ -144,11 +142,11 @@ class MachineLossTest {
   }
 
   @Test
-  void keepsServerWhoseTimeoutTheKilledMasterHadRaised() {
+  void keepsServerWhoseEventLoopIsBlockedWhenTheMasterIsKilled() {
     SimulatedProcess server = cluster.getProcess("server-0");
-    pauseProcess(server, Duration.ofMillis(800));
+    blockEventLoop(server, Duration.ofMillis(800));
     simulation.runFor(Duration.ofSeconds(2));
-    pauseProcess(server, Duration.ofMillis(1900));
+    blockEventLoop(server, Duration.ofMillis(1900));
     simulation.runFor(Duration.ofMillis(1200));
     cluster.getActiveMaster().kill();
 
@@ -177,7 +175,7 @@ class MachineLossTest {
 
   @Test
   void keepsNewOwnerThatIsUnresponsiveDuringItsReplay() {
-    runAtFirstReplay(newOwner -> pauseProcess(newOwner, Duration.ofMillis(2500)));
+    runAtFirstReplay(newOwner -> blockEventLoop(newOwner, Duration.ofMillis(2500)));
     cluster.getProcess("server-0").kill();
     simulation.runFor(Duration.ofSeconds(5));
 
@@ -188,15 +186,13 @@ class MachineLossTest {
 
   /** See journal/overlapping-faults-prolong-failure-detection.md. */
   @Test
-  @Tag("expected-failure")
   void recoversWithin2SecondsIfTheMasterPausesJustBeforeItsVerdict() {
     cluster.getProcess("server-0").pause();
     simulation.runFor(Duration.ofMillis(950));
     cluster.getActiveMaster().pause();
     Duration stall = measureTimeUntilReplayed().plusMillis(950);
 
-    assertThatThrownBy(() -> assertThat(stall).isLessThan(Duration.ofSeconds(2)))
-        .isInstanceOf(AssertionError.class);
+    assertThat(stall).isLessThan(Duration.ofSeconds(2));
   }
 
   private void runAtFirstReplay(Consumer<SimulatedProcess> action) {
@@ -209,8 +205,8 @@ class MachineLossTest {
         });
   }
 
-  private void pauseProcess(SimulatedProcess process, Duration duration) {
-    process.pause();
+  private void blockEventLoop(SimulatedProcess process, Duration duration) {
+    process.blockEventLoop();
     simulation.schedule(duration, process::resume);
   }
 

@@ -71,7 +71,7 @@ class RecoveryTest {
   void keepsServerThatIsUnresponsiveJustAfterItWasGivenALog() {
     cluster.getProcess("server-0").kill();
     measureRecovery();
-    cluster.getProcess("server-1").pause();
+    cluster.getProcess("server-1").blockEventLoop();
     simulation.runFor(Duration.ofSeconds(2));
     cluster.getProcess("server-1").resume();
     simulation.runFor(Duration.ofSeconds(2));
@@ -86,7 +86,7 @@ class RecoveryTest {
           if (failpoint == Failpoint.OPEN_REPLAYED
               && process.getName().equals("server-1")
               && paused.complete(null)) {
-            process.pause();
+            process.blockEventLoop();
           }
         });
     cluster.getProcess("server-0").kill();

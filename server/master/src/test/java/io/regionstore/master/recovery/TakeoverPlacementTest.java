@@ -3,6 +3,7 @@ package io.regionstore.master.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.master.membership.ServerSession;
+import io.regionstore.master.membership.ServerWeight;
 import io.regionstore.master.store.MetadataRows;
 import io.regionstore.master.store.MetadataState;
 import io.regionstore.master.store.ServerRecord;
@@ -60,7 +61,10 @@ class TakeoverPlacementTest {
 
   private static ServerSession createServer(long id, String host) {
     return new ServerSession(
-        ServerRecord.newBuilder().setServerId(id).setAddress(host + ":" + (id + 1)).build(), 0);
+        ServerRecord.newBuilder().setServerId(id).setAddress(host + ":" + (id + 1)).build(),
+        new ServerWeight(),
+        /* isFromEarlierTerm= */ false,
+        0);
   }
 
   private void addRegion(long ownerId) {

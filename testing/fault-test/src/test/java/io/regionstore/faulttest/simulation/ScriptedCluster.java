@@ -168,6 +168,11 @@ public final class ScriptedCluster {
     peers.forEach(peer -> simulation.getNetwork().partition(node.getAddress(), peer.getAddress()));
   }
 
+  /** Makes a partition from a file server complete: no other file server relays calls to it. */
+  public void dropRelayedCalls() {
+    simulation.getNetwork().dropMessages(message -> message.method().name().startsWith("Relay"));
+  }
+
   /** Kills the server of {@code key}, and starts a new process in its place. */
   public void crashOwner(String key) {
     Node owner = findOwner(key);

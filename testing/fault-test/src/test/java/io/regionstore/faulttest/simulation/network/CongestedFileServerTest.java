@@ -1,18 +1,15 @@
 package io.regionstore.faulttest.simulation.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.faulttest.simulation.ScriptedCluster;
 import java.time.Duration;
 import java.util.Map;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Appends reach every file server late, so no region server is a better owner than another. */
 class CongestedFileServerTest {
   @Test
-  @Tag("expected-failure")
   void keepsOwnerWhileOtherLogsAreIdle() {
     var script = new ScriptedCluster(1, ScriptedCluster.defineTable(), Map.of());
     script.put("a", "value");
@@ -30,7 +27,6 @@ class CongestedFileServerTest {
     script.simulation.runFor(Duration.ofSeconds(20));
 
     long laterEpoch = script.findRegion("a").epoch();
-    assertThatThrownBy(() -> assertThat(laterEpoch).isEqualTo(epoch))
-        .isInstanceOf(AssertionError.class);
+    assertThat(laterEpoch).isEqualTo(epoch);
   }
 }

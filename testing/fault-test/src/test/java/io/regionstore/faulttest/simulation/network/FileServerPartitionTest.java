@@ -36,6 +36,7 @@ class FileServerPartitionTest {
   @Test
   void reassignsRegionsOfPartitionedServerOnce() {
     startCluster(/* fileServerCount= */ 6);
+    script.dropRelayedCalls();
     Node owner = script.findOwner("a");
 
     partitionNodes(List.of(owner));
@@ -51,6 +52,7 @@ class FileServerPartitionTest {
   @ValueSource(booleans = {false, true})
   void keepsRegionsIfAllRegionServersSharePartition(boolean includesMasters) {
     startCluster(/* fileServerCount= */ 6);
+    script.dropRelayedCalls();
     long epoch = script.findRegion("a").epoch();
 
     if (includesMasters) {
@@ -62,10 +64,19 @@ class FileServerPartitionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 4", "false, 1", "true, 1"})
-  void reassignsRegionsOfPartitionedServerWhileTwoFileServersAreDown(
-      boolean hasOnlyDiskFailed, int partitionedCount) {
+  @CsvSource({
+    "false, 4, false",
+    "false, 1, false",
+    "true, 1, false",
+    "false, 4, true",
+    "true, 1, true"
+  })
+  void servesRegionsOfPartitionedServerWhileTwoFileServersAreDown(
+      boolean hasOnlyDiskFailed, int partitionedCount, boolean hasRelays) {
     startCluster(/* fileServerCount= */ 8);
+    if (!hasRelays) {
+      script.dropRelayedCalls();
+    }
     script
         .cluster
         .getNodes(Node.Role.FILE_SERVER)
@@ -85,10 +96,10 @@ class FileServerPartitionTest {
 
     partitionNodes(List.of(owner), partitionedCount);
 
-    assertThat(script.findOwner("a")).isNotEqualTo(owner);
+    assertThat(script.findOwner("a").equals(owner)).isEqualTo(hasRelays);
     assertThat(script.get("a")).contains("value");
     assertThat(script.get("b")).contains("unflushed");
-    assertThat(registrations.getMatchCount()).as("fenced servers").isZero();
+    assertThat(registrations.getMatchCount()).as("fenced servers").isEqualTo(hasRelays ? 0 : 1);
   }
 
   @Test
@@ -109,6 +120,7 @@ class FileServerPartitionTest {
   @Test
   void reassignsRegionsOfServerWithFlappingPartition() {
     startCluster(/* fileServerCount= */ 6);
+    script.dropRelayedCalls();
     Node owner = script.findOwner("a");
     List<Node> fileServers = script.cluster.getNodes(Node.Role.FILE_SERVER);
     partitionNodes(List.of(owner), /* fileServerCount= */ 2);
@@ -153,6 +165,7 @@ class FileServerPartitionTest {
   @Test
   void reassignsRegionsOfPartitionedServerWhileFileServerFlaps() {
     startCluster(/* fileServerCount= */ 8);
+    script.dropRelayedCalls();
     Node owner = script.findOwner("a");
     List<Node> fileServers = script.cluster.getNodes(Node.Role.FILE_SERVER);
     pauseRepeatedly(fileServers.subList(7, 8), /* cycleCount= */ 10);

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A region server reaches only the two newest of eight file servers, which hold no earlier file.
- * The master misses two others, so it drains that server instead of fencing it.
+ * The master misses two others, which are down.
  */
 class PartitionedDrainTest {
   private ScriptedCluster script;
@@ -62,6 +62,7 @@ class PartitionedDrainTest {
   @Test
   void reassignsRegionsWhoseReplayFails() {
     startCluster(/* serverCount= */ 2);
+    script.dropRelayedCalls();
     Node target = servers.getLast();
     killTwoFileServers();
     script.moveRegion("a", target);
@@ -81,8 +82,9 @@ class PartitionedDrainTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void movesRegionsToReachableTarget(int unreachableIndex) {
+  void servesFlushedRowsThroughRelay(int unreachableIndex) {
     startCluster(/* serverCount= */ 3);
+    script.await(script.admin.flushTable(ScriptedCluster.TABLE));
     killTwoFileServers();
     script.partitionNode(source, List.of(servers.get(unreachableIndex)));
     NetworkRule registrations = script.countRequests(ClusterMethods.REGISTER);
@@ -90,7 +92,7 @@ class PartitionedDrainTest {
     partitionSource();
     script.simulation.runFor(Duration.ofSeconds(15));
 
-    assertThat(script.findOwner("a")).isEqualTo(servers.get(3 - unreachableIndex));
+    script.put("b", "value");
     assertThat(script.get("a")).contains("value");
     assertThat(registrations.getMatchCount()).as("fenced servers").isZero();
   }
@@ -111,6 +113,7 @@ class PartitionedDrainTest {
   @Test
   void reassignsRegionsIfNoTargetIsReachable() {
     startCluster(/* serverCount= */ 3);
+    script.dropRelayedCalls();
     killTwoFileServers();
     script.partitionNode(source, servers.subList(1, 3));
 
@@ -124,6 +127,7 @@ class PartitionedDrainTest {
   @Test
   void keepsServingIfNoTargetIsReachableAndLogCannotBeFenced() {
     startCluster(/* serverCount= */ 3);
+    script.dropRelayedCalls();
     script.partitionNode(source, servers.subList(1, 3));
     for (Node node : script.cluster.getNodes()) {
       if (node.getRole() != Node.Role.FILE_SERVER && !node.equals(source)) {

@@ -1,7 +1,6 @@
 package io.regionstore.faulttest.simulation.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
@@ -11,7 +10,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,7 +49,7 @@ class RackPartitionTest {
   /** The region servers reach each other. A move would flush to the first rack's file servers. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void defersDrainUntilTargetReachesFlushedFiles(boolean restartsTarget) {
+  void keepsOwnerWhileNoOtherServerReachesItsFiles(boolean restartsTarget) {
     ScriptedCluster script = startCluster();
     List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
     Node source = servers.getFirst();
@@ -78,12 +76,11 @@ class RackPartitionTest {
     servers.subList(1, 3).forEach(it -> script.partitionNode(it, fileServers.subList(1, 3)));
     script.simulation.runFor(Duration.ofSeconds(90));
 
-    assertThat(script.findOwner("a")).isNotEqualTo(source);
-    assertThat(script.get("a")).contains("value");
+    assertEveryServerCanServe(script);
   }
 
   @Test
-  void drainsToTargetsThatReachOneOfThreeReplicas() {
+  void servesOnServersThatReachOneOfThreeReplicas() {
     ScriptedCluster script = startCluster();
     List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
     addFileServers(script);
@@ -93,12 +90,11 @@ class RackPartitionTest {
     servers.subList(1, 3).forEach(it -> script.partitionNode(it, fileServers.subList(0, 2)));
     script.simulation.runFor(Duration.ofSeconds(30));
 
-    assertThat(script.findOwner("a")).isNotEqualTo(servers.getFirst());
-    assertThat(script.get("a")).contains("value");
+    assertEveryServerCanServe(script);
   }
 
   @Test
-  void drainsToTargetsThatAlsoMissStoppedFileServers() {
+  void servesOnServersThatAlsoMissStoppedFileServers() {
     ScriptedCluster script = startCluster();
     List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
     addFileServers(script);
@@ -110,13 +106,13 @@ class RackPartitionTest {
     servers.subList(1, 3).forEach(it -> script.partitionNode(it, fileServers.subList(0, 1)));
     script.simulation.runFor(Duration.ofSeconds(60));
 
-    assertThat(script.findOwner("a")).isNotEqualTo(servers.getFirst());
-    assertThat(script.get("a")).contains("value");
+    assertEveryServerCanServe(script);
   }
 
   @Test
-  void defersDrainIfOnlySourceMayReachLastReplica() {
+  void keepsOwnerIfOnlyItMayReachLastReplica() {
     ScriptedCluster script = startCluster();
+    script.dropRelayedCalls();
     List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
     addFileServers(script);
     addFileServers(script);
@@ -135,6 +131,7 @@ class RackPartitionTest {
   @CsvSource({"1, false", "2, false", "1, true", "2, true"})
   void keepsMasterIfStandbySharesPartition(int partitionedServerCount, boolean restartsStandby) {
     ScriptedCluster script = startCluster();
+    script.dropRelayedCalls();
     SimulatedCluster cluster = script.cluster;
     List<Node> servers = cluster.getNodes(Node.Role.REGION_SERVER);
     Node master = cluster.getActiveMaster();
@@ -167,6 +164,7 @@ class RackPartitionTest {
   @Test
   void reportsUnservedRegionInCheckWhileItsOwnersRestart() {
     ScriptedCluster script = startCluster();
+    script.dropRelayedCalls();
     List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
     addFileServers(script).forEach(fileServer -> script.partitionNode(fileServer, servers));
     servers.forEach(server -> server.getProcess().kill());
@@ -192,6 +190,7 @@ class RackPartitionTest {
   @Test
   void reportsUnservedRegionInCheckAfterTimeWithoutLiveOwner() {
     ScriptedCluster script = startCluster();
+    script.dropRelayedCalls();
     List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
     addFileServers(script).forEach(fileServer -> script.partitionNode(fileServer, servers));
     servers.forEach(server -> server.getProcess().kill());
@@ -220,7 +219,6 @@ class RackPartitionTest {
   }
 
   @Test
-  @Tag("expected-failure")
   void keepsMasterWhoseLogStallsIfStandbySharesPartition() {
     ScriptedCluster script = startCluster();
     List<Node> masters = script.cluster.getNodes(Node.Role.MASTER);
@@ -228,11 +226,10 @@ class RackPartitionTest {
     addFileServers(script).forEach(fileServer -> script.partitionNode(fileServer, masters));
     script.simulation.runFor(Duration.ofSeconds(45));
 
-    assertThatThrownBy(script::listRegions).hasStackTraceContaining("is not the active master");
+    assertThat(script.listRegions()).hasSize(1);
   }
 
   @Test
-  @Tag("expected-failure")
   void keepsMasterWhenFileServerStopsIfStandbySharesPartition() {
     ScriptedCluster script = startCluster();
     Node master = script.cluster.getActiveMaster();
@@ -249,13 +246,11 @@ class RackPartitionTest {
     script.simulation.runFor(Duration.ofSeconds(5));
 
     Node laterMaster = script.cluster.getActiveMaster();
-    assertThatThrownBy(() -> assertThat(laterMaster).isEqualTo(master))
-        .isInstanceOf(AssertionError.class);
+    assertThat(laterMaster).isEqualTo(master);
   }
 
   @Test
-  @Tag("expected-failure")
-  void drainsFlushedRegionToRackOfItsFiles() {
+  void servesFlushedRegionOutsideRackOfItsFiles() {
     ScriptedCluster script = startCluster();
     script.await(script.admin.flushTable(ScriptedCluster.TABLE));
     List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
@@ -274,11 +269,21 @@ class RackPartitionTest {
     }
     script.simulation.runFor(Duration.ofSeconds(90));
 
-    Node owner = script.findOwner("a");
-    assertThatThrownBy(() -> assertThat(owner).isNotEqualTo(servers.getFirst()))
-        .isInstanceOf(AssertionError.class);
-    script.moveRegion("a", servers.getLast());
+    assertEveryServerCanServe(script);
+  }
+
+  /** Each owner reads the files that the earlier ones have flushed. */
+  private static void assertEveryServerCanServe(ScriptedCluster script) {
     assertThat(script.get("a")).contains("value");
+    var expectedValues = new ArrayList<>(List.of("value"));
+    for (Node server : script.cluster.getNodes(Node.Role.REGION_SERVER).reversed()) {
+      script.moveRegion("a", server);
+      script.put(server.getName(), "value");
+      expectedValues.add("value");
+      script.await(script.admin.flushTable(ScriptedCluster.TABLE));
+      assertThat(script.findOwner("a")).isEqualTo(server);
+      assertThat(script.scanValues(ScriptedCluster.TABLE)).isEqualTo(expectedValues);
+    }
   }
 
   /** Doubles the file servers, and returns the earlier ones, which hold every file. */

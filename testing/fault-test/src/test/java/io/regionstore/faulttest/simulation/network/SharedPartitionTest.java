@@ -1,7 +1,6 @@
 package io.regionstore.faulttest.simulation.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
@@ -11,7 +10,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,6 +44,7 @@ class SharedPartitionTest {
   void reassignsRegionsOfPartitionedMajority(
       int serverCount, int partitionedCount, int fileServerCount, int reachableCount) {
     startCluster(serverCount, fileServerCount);
+    script.dropRelayedCalls();
     List<Node> partitionedServers = servers.subList(0, partitionedCount);
 
     partitionNodes(partitionedServers, fileServers.subList(reachableCount, fileServerCount));
@@ -75,6 +74,7 @@ class SharedPartitionTest {
   @Test
   void replacesMasterThatCannotFenceLogAndSharesPartition() {
     startCluster(/* serverCount= */ 4, /* fileServerCount= */ 3);
+    script.dropRelayedCalls();
     Node master = script.cluster.getActiveMaster();
     script.cluster.addNode(Node.Role.FILE_SERVER);
     script.simulation.runFor(Duration.ofSeconds(10));
@@ -125,9 +125,9 @@ class SharedPartitionTest {
   }
 
   @Test
-  @Tag("expected-failure")
   void reassignsRegionsOfMajorityWhoseLogsContinue() {
     startCluster(/* serverCount= */ 4, /* fileServerCount= */ 6);
+    script.dropRelayedCalls();
 
     for (Node fileServer : fileServers.subList(0, 4)) {
       partitionNodes(servers.subList(0, 3), List.of(fileServer));
@@ -136,8 +136,7 @@ class SharedPartitionTest {
     script.simulation.runFor(Duration.ofSeconds(60));
 
     Node owner = script.findOwner(servers.getFirst().getName());
-    assertThatThrownBy(() -> assertThat(owner).isEqualTo(servers.getLast()))
-        .isInstanceOf(AssertionError.class);
+    assertThat(owner).isEqualTo(servers.getLast());
   }
 
   private List<Long> listEpochs() {

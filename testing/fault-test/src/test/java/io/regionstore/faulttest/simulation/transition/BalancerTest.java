@@ -491,7 +491,7 @@ class BalancerTest {
     }
   }
 
-  /** Stops {@code nodes} for 300 ms of every 400. */
+  /** Blocks the event loops of {@code nodes} for 300 ms of every 400. */
   private void pauseRepeatedly(List<Node> nodes, int durationSeconds) {
     for (int millis = 0; millis < durationSeconds * 1_000; millis += 400) {
       pauseOnce(nodes, Duration.ofMillis(300));
@@ -501,7 +501,7 @@ class BalancerTest {
 
   private void pauseOnce(List<Node> nodes, Duration duration) {
     nodes.forEach(node -> node.getProcess().setLoopBusyShare(1));
-    nodes.forEach(node -> node.getProcess().pause());
+    nodes.forEach(node -> node.getProcess().blockEventLoop());
     simulation.runFor(duration);
     if (arePausesExternal) {
       nodes.forEach(node -> node.getProcess().addExternalPause(duration));

@@ -322,7 +322,7 @@ class ScriptedRaceTest {
     List<String> logIds = script.simulation.getCoordination().listChildren("/logs");
     Node server = failpoint == Failpoint.MOVE_LOGGED ? otherServer : firstOwner;
     CompletableFuture<Void> paused =
-        script.runAtFailpoint(server, failpoint, server.getProcess()::pause);
+        script.runAtFailpoint(server, failpoint, server.getProcess()::blockEventLoop);
     CompletableFuture<Void> work =
         script
             .admin

@@ -11,13 +11,15 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A server that has only the initial schemas, of map version 10 in term 1, gets a snapshot. */
-class ClusterReplicaTest {
+class MapReplicaTest {
   private static final TableSchema SCHEMA =
       TableSchema.newBuilder().setTableId(7).setName("table").setVersion(1).build();
 
   private final Simulation simulation = new Simulation(1);
-  private final ClusterReplica replica =
-      new ClusterReplica(simulation.startProcess("server").getContext().environment());
+  private final MapReplica replica =
+      new MapReplica(simulation.startProcess("server").getContext().environment());
+
+  private long masterTerm;
 
   @BeforeEach
   void applyInitialSchemas() {
@@ -33,28 +35,29 @@ class ClusterReplicaTest {
   void ignoresADelayedSnapshotThatPredatesTheTable() {
     applyEmptySnapshot(/* term= */ 1, /* mapVersion= */ 9);
 
-    assertThat(replica.findSchema(SCHEMA.getTableId())).isEqualTo(SCHEMA);
-    assertThat(replica.getMapVersion()).isZero();
+    assertThat(replica.getSchemas(masterTerm).schemasById().get(SCHEMA.getTableId()))
+        .isEqualTo(SCHEMA);
+    assertThat(replica.getSchemas(masterTerm).mapVersion()).isZero();
   }
 
   @Test
   void appliesASnapshotOfTheSameVersion() {
     applyEmptySnapshot(/* term= */ 1, /* mapVersion= */ 10);
 
-    assertThat(replica.getMapVersion()).isEqualTo(10);
+    assertThat(replica.getSchemas(masterTerm).mapVersion()).isEqualTo(10);
   }
 
   @Test
   void appliesAnySnapshotOfALaterTerm() {
     applyEmptySnapshot(/* term= */ 2, /* mapVersion= */ 1);
 
-    assertThat(replica.findSchema(SCHEMA.getTableId())).isNull();
-    assertThat(replica.getMapVersion()).isEqualTo(1);
+    assertThat(replica.getSchemas(masterTerm).schemasById().get(SCHEMA.getTableId())).isNull();
+    assertThat(replica.getSchemas(masterTerm).mapVersion()).isEqualTo(1);
   }
 
   @Test
   void hasTheSchemasOfItsFirstSnapshotWhileTheLocationsLoad() {
-    var newReplica = new ClusterReplica(simulation.startProcess("new").getContext().environment());
+    var newReplica = new MapReplica(simulation.startProcess("new").getContext().environment());
     TableSchema droppedSchema = SCHEMA.toBuilder().setTableId(8).setName("dropped").build();
     ClusterMapUpdate.Builder snapshot =
         ClusterMapUpdate.newBuilder()
@@ -69,9 +72,11 @@ class ClusterReplicaTest {
             HeartbeatRequest.newBuilder().setMasterTerm(1).setMapUpdate(snapshot).build());
 
     assertThat(load).isNotDone();
-    assertThat(newReplica.findSchema(SCHEMA.getTableId())).isEqualTo(SCHEMA);
-    assertThat(newReplica.findSchema(droppedSchema.getTableId())).isNull();
-    assertThat(newReplica.getMapVersion()).isZero();
+    assertThat(newReplica.getSchemas(masterTerm).schemasById().get(SCHEMA.getTableId()))
+        .isEqualTo(SCHEMA);
+    assertThat(newReplica.getSchemas(masterTerm).schemasById().get(droppedSchema.getTableId()))
+        .isNull();
+    assertThat(newReplica.getSchemas(masterTerm).mapVersion()).isZero();
   }
 
   private void applyEmptySnapshot(long term, long mapVersion) {
@@ -83,6 +88,7 @@ class ClusterReplicaTest {
   }
 
   private void applyHeartbeat(HeartbeatRequest.Builder heartbeat) {
+    masterTerm = heartbeat.getMasterTerm();
     simulation.await(replica.applyHeartbeat(heartbeat.build()), Duration.ofSeconds(10));
   }
 }

@@ -1,0 +1,73 @@
+package io.regionstore.master.membership;
+
+import io.regionstore.protocol.HeartbeatResponse;
+import io.regionstore.rpc.Address;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * What this term knows of the region server process at one address. It outlasts the sessions of its
+ * shards, so that a fence does not erase the record of its pauses.
+ */
+final class ProcessSession {
+  /** The time constant of the moving mean in {@link #getPausedShare}. */
+  private static final double PAUSE_MEMORY_NANOS = 1e9;
+
+  final Address address;
+
+  /** The live shards, in id order. */
+  final List<ServerSession> shards = new ArrayList<>();
+
+  // Only MapPropagator assigns these.
+  boolean isMapUpdateInFlight;
+
+  /** The last version that this process must get before its next periodic heartbeat. */
+  long urgentMapVersion;
+
+  private HeartbeatResponse lastResponse = HeartbeatResponse.getDefaultInstance();
+  private OptionalLong lastResponseNanos = OptionalLong.empty();
+  private double pausedShare;
+
+  ProcessSession(Address address) {
+    this.address = address;
+  }
+
+  void recordResponse(HeartbeatResponse response, long nowNanos) {
+    if (lastResponseNanos.isPresent()) {
+      long pauseNanos =
+          Math.max(0, response.getExternalPauseNanos() - lastResponse.getExternalPauseNanos());
+      double decay = Math.exp((lastResponseNanos.getAsLong() - nowNanos) / PAUSE_MEMORY_NANOS);
+      pausedShare = Math.min(1, pausedShare * decay + pauseNanos / PAUSE_MEMORY_NANOS);
+    }
+    lastResponse = response.toBuilder().clearShards().build();
+    lastResponseNanos = OptionalLong.of(nowNanos);
+  }
+
+  /** Returns the share of the recent time in pauses that the process's load cannot have caused. */
+  double getPausedShare() {
+    return pausedShare;
+  }
+
+  /** Returns an upper bound on the master's monotonic clock minus that of this joined process. */
+  long getMaxMonotonicLeadMicros() {
+    return lastResponseNanos.orElseThrow() / 1_000 - lastResponse.getMonotonicClockMicros();
+  }
+
+  boolean isJoined() {
+    return shards.stream().anyMatch(ServerSession::isJoined);
+  }
+
+  /** After an overtaken response this is too low, and the process ignores the resulting update. */
+  long getMapVersion() {
+    return lastResponse.getMapVersion();
+  }
+
+  long getMapDigest() {
+    return lastResponse.getMapDigest();
+  }
+
+  boolean hasLocations() {
+    return lastResponse.getHasLocations();
+  }
+}

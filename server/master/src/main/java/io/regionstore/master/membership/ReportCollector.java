@@ -1,0 +1,62 @@
+package io.regionstore.master.membership;
+
+import io.regionstore.master.store.MetadataState;
+import io.regionstore.master.term.MasterTerm;
+import io.regionstore.protocol.ShardReport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Decides which heartbeats request a shard's report, and applies the reports to the sessions. */
+final class ReportCollector {
+  private static final Duration MIN_REPORT_INTERVAL = Duration.ofSeconds(1);
+
+  /** Bounds the periodic reports at 50,000 regions a second. */
+  private static final Duration REPORT_INTERVAL_PER_REGION = Duration.ofNanos(20_000);
+
+  private final MasterTerm term;
+  private final MetadataState state;
+  private final List<Consumer<ServerSession>> listeners = new ArrayList<>();
+
+  ReportCollector(MasterTerm term, MetadataState state) {
+    this.term = term;
+    this.state = state;
+  }
+
+  void addListener(Consumer<ServerSession> listener) {
+    listeners.add(listener);
+  }
+
+  Duration getReportInterval() {
+    Duration interval = REPORT_INTERVAL_PER_REGION.multipliedBy(state.getRegionCount());
+    return interval.compareTo(MIN_REPORT_INTERVAL) > 0 ? interval : MIN_REPORT_INTERVAL;
+  }
+
+  /** Returns whether the periodic report of {@code session} is due, and then schedules the next. */
+  boolean takeDueReport(ServerSession session) {
+    long nowNanos = term.getNowNanos();
+    boolean isDue = !session.isJoined() || nowNanos - session.nextReportNanos >= 0;
+    if (isDue) {
+      session.nextReportNanos = nowNanos + getReportInterval().toNanos();
+    }
+    return isDue;
+  }
+
+  void markReportDue(ServerSession session) {
+    session.nextReportNanos = term.getNowNanos();
+  }
+
+  void applyReport(ServerSession session, ShardReport report) {
+    long nowNanos = term.getNowNanos();
+    session.load =
+        session.load.advance(report.getRegionsList(), (nowNanos - session.lastReportNanos) / 1e9);
+    session.lastReportNanos = nowNanos;
+    session.unreachableFileServerNames = report.getUnreachableFileServerNamesList();
+    session.relayedFileServerNames = report.getRelayedFileServerNamesList();
+    session.splits = report.getSplitsList();
+    session.requests = report.getRequests();
+    session.latency.recordReport(session.requests);
+    listeners.forEach(listener -> listener.accept(session));
+  }
+}

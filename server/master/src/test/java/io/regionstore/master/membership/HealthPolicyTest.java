@@ -1,0 +1,274 @@
+package io.regionstore.master.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.fileservice.FileMethods;
+import io.regionstore.master.TestCluster;
+import io.regionstore.master.store.MetadataRow;
+import io.regionstore.protocol.AdminMethods;
+import io.regionstore.protocol.AlterTableRequest;
+import io.regionstore.protocol.ClusterMethods;
+import io.regionstore.protocol.RegisterRequest;
+import io.regionstore.rpc.Address;
+import io.regionstore.runtime.Failpoint;
+import io.regionstore.simulation.NetworkRule;
+import io.regionstore.simulation.SimulatedProcess;
+import io.regionstore.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The verdicts on region servers and masters. All durations are simulated. */
+class HealthPolicyTest {
+  private static final int SERVER_COUNT = 5;
+
+  private final TestCluster cluster =
+      new TestCluster(1, SERVER_COUNT, Map.of("master.balancer-enabled", "false"));
+  private final Simulation simulation = cluster.simulation;
+  private final SimulatedProcess server = cluster.getProcess("server-0");
+  private final List<SimulatedProcess> otherServers =
+      IntStream.range(1, SERVER_COUNT)
+          .mapToObj(index -> cluster.getProcess("server-" + index))
+          .toList();
+
+  @BeforeEach
+  void createTable() {
+    cluster.createTable(SERVER_COUNT);
+    runForMillis(5_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30, 60, 90})
+  void fencesPausedServerWithin270Millis(int phaseMillis) {
+    runForMillis(phaseMillis);
+    server.pause();
+
+    assertThat(measureMillisUntil(Failpoint.TAKEOVER_LOG_FENCED)).isBetween(140L, 270L);
+  }
+
+  @Test
+  void fencesIsolatedServerWithin270Millis() {
+    cluster.listProcessNames().forEach(name -> partitionServerFrom(cluster.getProcess(name)));
+
+    assertThat(measureMillisUntil(Failpoint.TAKEOVER_LOG_FENCED)).isLessThan(270);
+  }
+
+  @Test
+  void fencesServerAsSoonAsItsConnectionCloses() {
+    server.blockEventLoop();
+    runForMillis(110);
+    server.kill();
+
+    assertThat(measureMillisUntil(Failpoint.TAKEOVER_LOG_FENCED)).isLessThan(20);
+  }
+
+  @Test
+  void replacesPausedMasterWithin270Millis() {
+    cluster.getActiveMaster().pause();
+
+    assertThat(measureMillisUntil(Failpoint.MASTER_ELECTED)).isBetween(140L, 270L);
+  }
+
+  @Test
+  void fencesServerThatPausesWithTheMasterWithin400Millis() {
+    cluster.getActiveMaster().pause();
+    server.pause();
+
+    assertThat(measureMillisUntil(Failpoint.TAKEOVER_LOG_FENCED)).isLessThan(400);
+  }
+
+  @Test
+  void appliesFailureTimeoutIfWitnessesReachServer() {
+    partitionServerFrom(cluster.getActiveMaster());
+
+    assertThat(measureMillisUntil(Failpoint.TAKEOVER_LOG_FENCED)).isBetween(1_000L, 1_150L);
+  }
+
+  @Test
+  void fencesServerWithBlockedEventLoopAfterThreeTimeouts() {
+    server.blockEventLoop();
+
+    assertThat(measureMillisUntil(Failpoint.TAKEOVER_LOG_FENCED)).isBetween(2_950L, 3_150L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 1500, 2400", "11000, 140, 270"})
+  void remembersPauseOfServerForTenTimeouts(int idleMillis, long minMillis, long maxMillis) {
+    pauseProcesses(List.of(server), 700);
+    runForMillis(idleMillis);
+    server.pause();
+
+    assertThat(measureMillisUntilFence()).isBetween(minMillis, maxMillis);
+  }
+
+  @Test
+  void keepsServerThatPausesAfterMostOthersHave() {
+    pauseProcesses(otherServers, 500);
+    runForMillis(200);
+    pauseProcesses(List.of(server), 2_000);
+
+    assertNoRegionIsReassigned();
+  }
+
+  @Test
+  void keepsServersThatResumeOneByOneFromSharedPause() {
+    server.pause();
+    otherServers.forEach(SimulatedProcess::pause);
+    runForMillis(700);
+    for (SimulatedProcess process : otherServers) {
+      process.resume();
+      runForMillis(200);
+    }
+    server.resume();
+
+    assertNoRegionIsReassigned();
+  }
+
+  @Test
+  void fencesMajorityOnlyAfterLongerTimeout() {
+    otherServers.forEach(SimulatedProcess::pause);
+
+    assertThat(measureMillisUntil(Failpoint.TAKEOVER_LOG_FENCED)).isBetween(6_000L, 6_500L);
+  }
+
+  @Test
+  void discountsPauseOfAllProcesses() {
+    long firstTerm = cluster.getMasterRecord().getTerm();
+    server.pause();
+    runForMillis(120);
+    pauseProcesses(cluster.listProcessNames().stream().map(cluster::getProcess).toList(), 900);
+
+    assertNoRegionIsReassigned();
+    assertThat(cluster.getMasterRecord().getTerm()).isEqualTo(firstTerm);
+  }
+
+  @Test
+  void fencesServerThatPausesFor65MillisInEvery90() {
+    for (int millis = 0; millis < 3_500; millis += 90) {
+      server.addExternalPause(Duration.ofMillis(50));
+      pauseProcesses(List.of(server), 65);
+      runForMillis(25);
+    }
+
+    assertThat(cluster.listRegions()).noneMatch(it -> it.getServerName().equals(server.getName()));
+  }
+
+  @Test
+  void keepsServersThatShareRepeatedPauses() {
+    for (int millis = 0; millis < 6_000; millis += 90) {
+      otherServers.forEach(it -> it.addExternalPause(Duration.ofMillis(50)));
+      pauseProcesses(otherServers, 65);
+      runForMillis(25);
+    }
+
+    assertNoRegionIsReassigned();
+  }
+
+  @Test
+  void fencesDisconnectedServerDespiteRecurringCommitDelays() {
+    simulation.getCoordination().partition(server.getAddress());
+    for (int round = 0; round < 3; round++) {
+      pauseProcesses(listFileServers(), 1_500);
+      runForMillis(2_500);
+    }
+
+    assertThat(cluster.listRegions()).noneMatch(it -> it.getServerName().equals(server.getName()));
+  }
+
+  /** A server's probe of the master waits for the same writes and read barriers. */
+  @ParameterizedTest
+  @ValueSource(strings = {"AppendLogSegment", "ConfirmLogSegment"})
+  void keepsDisconnectedServerWhileMasterDelaysProbes(String methodName) {
+    Address master = cluster.getActiveMaster().getAddress();
+    simulation
+        .getNetwork()
+        .delayMessages(
+            it -> it.source().equals(master) && it.method().name().equals(methodName),
+            Duration.ofMillis(2_500));
+    simulation.getCoordination().partition(server.getAddress());
+    for (int second = 0; second < 12; second++) {
+      var request =
+          AlterTableRequest.newBuilder()
+              .setTableName(TestCluster.TABLE_NAME)
+              .setMaxRegionSizeBytes(1_000_000 + second)
+              .build();
+      var _ = cluster.sendToMaster(AdminMethods.ALTER_TABLE, request, TestCluster.TIMEOUT);
+      runForMillis(1_000);
+    }
+    simulation.getNetwork().healAll();
+    simulation.getCoordination().healAll();
+
+    assertNoRegionIsReassigned();
+  }
+
+  @Test
+  void revokesServerThatNeverJoinsAfterTenTimeouts() {
+    Address address = simulation.startProcess("absent").getAddress();
+    cluster.callMaster(
+        ClusterMethods.REGISTER,
+        RegisterRequest.newBuilder().setName("absent").setAddress(address.toString()).build());
+
+    runForMillis(9_700);
+    assertThat(countServerRows()).isEqualTo(SERVER_COUNT + 1);
+    runForMillis(500);
+    assertThat(countServerRows()).isEqualTo(SERVER_COUNT);
+  }
+
+  private long countServerRows() {
+    return cluster.listMetadataRows().stream().filter(MetadataRow::hasServer).count();
+  }
+
+  private List<SimulatedProcess> listFileServers() {
+    return Stream.of("files-0", "files-1", "files-2").map(cluster::getProcess).toList();
+  }
+
+  private void partitionServerFrom(SimulatedProcess peer) {
+    simulation.getNetwork().partition(server.getAddress(), peer.getAddress());
+  }
+
+  private void pauseProcesses(List<SimulatedProcess> processes, int durationMillis) {
+    processes.forEach(SimulatedProcess::pause);
+    runForMillis(durationMillis);
+    processes.forEach(SimulatedProcess::resume);
+  }
+
+  private void assertNoRegionIsReassigned() {
+    runForMillis(3_000);
+    assertThat(cluster.listRegions()).allMatch(region -> region.getEpoch() == 1);
+  }
+
+  private long measureMillisUntil(Failpoint expectedFailpoint) {
+    var isReached = new AtomicBoolean();
+    simulation.setFailpointListener(
+        (_, failpoint) -> isReached.compareAndSet(false, failpoint == expectedFailpoint));
+    return measureMillis(isReached::get);
+  }
+
+  /** A server without regions reaches no failpoint of a takeover. */
+  private long measureMillisUntilFence() {
+    NetworkRule fences =
+        simulation
+            .getNetwork()
+            .delayMessages(NetworkRule.matchRequests(FileMethods.FENCE), Duration.ZERO);
+    return measureMillis(() -> fences.getMatchCount() > 0);
+  }
+
+  private long measureMillis(BooleanSupplier condition) {
+    long startNanos = simulation.getNowNanos();
+    simulation.runUntil(condition, TestCluster.TIMEOUT);
+    return (simulation.getNowNanos() - startNanos) / 1_000_000;
+  }
+
+  private void runForMillis(int millis) {
+    simulation.runFor(Duration.ofMillis(millis));
+  }
+}
