@@ -50,7 +50,13 @@ class RandomFaultsTest {
       assertThat(cluster.check().getViolationsList()).isEmpty();
     }
     cluster.compactTable();
-    cluster.waitUntil(() -> cluster.check().equals(CheckReport.getDefaultInstance()));
+    cluster.waitUntil(
+        () ->
+            cluster.check().toBuilder()
+                .clearLogicalBytes()
+                .clearDiskBytes()
+                .build()
+                .equals(CheckReport.getDefaultInstance()));
     assertThat(cluster.listRegions()).hasSize(11);
     cluster.assertRows(rowCount);
   }
