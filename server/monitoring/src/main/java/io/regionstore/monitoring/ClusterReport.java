@@ -108,14 +108,10 @@ final class ClusterReport {
         "files.disk.bytes",
         "Replicas and shards on reachable file servers",
         (double) usage.diskBytes());
-    usage.daysUntilFull().stream()
-        .filter(Double::isFinite)
-        .forEach(
-            days ->
-                sink.addGauge(
-                    "days.until.disks.full",
-                    "At the rate of the last day. Absent unless free space falls",
-                    days));
+    sink.addGauge(
+        "days.until.disks.full",
+        "At the rate of the last day. Infinite unless free space is known to fall",
+        usage.daysUntilFull().orElse(Double.POSITIVE_INFINITY));
   }
 
   private static void reportTableMetrics(MetricSink sink, Totals totals, String... labels) {
