@@ -47,14 +47,26 @@ final class LogRecordStore {
   }
 
   CompletableFuture<LogState> readState(long logId) {
+    return store.read(getRecordPath(logId)).thenCompose(stored -> checkTombstone(logId, stored));
+  }
+
+  /**
+   * As {@link #readState}, but leaves the tombstone of an open record to {@link #replaceRecord}.
+   */
+  CompletableFuture<LogState> readStateForReplacement(long logId) {
     return store
         .read(getRecordPath(logId))
         .thenCompose(
             stored ->
-                tombstones
-                    .containsLog(logId)
-                    .thenApply(
-                        isDeleted -> isDeleted ? new Deleted() : decodeState(logId, stored)));
+                decodeState(logId, stored) instanceof Open open
+                    ? completedFuture(open)
+                    : checkTombstone(logId, stored));
+  }
+
+  private CompletableFuture<LogState> checkTombstone(long logId, Optional<VersionedRecord> stored) {
+    return tombstones
+        .containsLog(logId)
+        .thenApply(isDeleted -> isDeleted ? new Deleted() : decodeState(logId, stored));
   }
 
   /** Returns false if a record exists. */

@@ -17,7 +17,6 @@ import io.regionstore.log.LogRecordStore.NeverCreated;
 import io.regionstore.log.LogRecordStore.Open;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
-import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.util.ArrayList;
@@ -78,20 +77,16 @@ public final class ReplicatedLogService implements LogService {
       return Futures.completedVoid();
     }
     return runningFencesByLogId
-        .computeIfAbsent(logId, this::fenceRecordAndSegments)
+        .computeIfAbsent(
+            logId,
+            _ ->
+                new LogFence(environment, fileService, records, logId)
+                    .run()
+                    .thenAccept(
+                        fenced ->
+                            fenced.ifPresent(
+                                logRecord -> fencedLogs.addSealedLog(logId, logRecord))))
         .whenComplete((_, _) -> runningFencesByLogId.remove(logId));
-  }
-
-  private CompletableFuture<Void> fenceRecordAndSegments(long logId) {
-    return fenceRecord(logId)
-        .thenCompose(
-            fenced -> {
-              environment.reachFailpoint(Failpoint.LOG_RECORD_FENCED);
-              return fenced
-                  .map(logRecord -> sealSegments(logId, logRecord))
-                  .orElseGet(Futures::completedVoid);
-            })
-        .exceptionallyCompose(failure -> ignoreIfDeleted(logId, failure));
   }
 
   @Override
@@ -181,64 +176,6 @@ public final class ReplicatedLogService implements LogService {
         .map(log -> completedFuture(log.getRecord()))
         .orElseGet(() -> records.readState(logId).thenApply(state -> requireFenced(logId, state)))
         .thenApply(LogRecord::getTruncatedLsn);
-  }
-
-  private CompletableFuture<Void> sealSegments(long logId, LogRecord logRecord) {
-    return Futures.awaitAll(
-            logRecord.getSegmentIdsList().stream().map(fileService::fenceAndSeal).toList())
-        .thenRun(() -> fencedLogs.addSealedLog(logId, logRecord));
-  }
-
-  /** Returns the fenced record, or nothing if the log is deleted. */
-  private CompletableFuture<Optional<LogRecord>> fenceRecord(long logId) {
-    return records
-        .readState(logId)
-        .thenCompose(
-            state ->
-                switch (state) {
-                  case Fenced(var logRecord) -> completedFuture(Optional.of(logRecord));
-                  case Deleted _ -> completedFuture(Optional.empty());
-                  case NeverCreated _ -> {
-                    LogRecord fenced = LogRecordStore.createBuilder().setIsFenced(true).build();
-                    yield resolveFence(logId, fenced, records.createRecord(logId, fenced));
-                  }
-                  case Open open -> fenceOpenRecord(logId, open);
-                });
-  }
-
-  private CompletableFuture<Optional<LogRecord>> fenceOpenRecord(long logId, Open open) {
-    return new UnlistedSegmentFinder(fileService, logId, open.logRecord())
-        .findLaterSegmentIds()
-        .thenCompose(
-            laterIds -> {
-              LogRecord fenced =
-                  open.logRecord().toBuilder().addAllSegmentIds(laterIds).setIsFenced(true).build();
-              return resolveFence(
-                  logId, fenced, records.replaceRecord(logId, open.version(), fenced));
-            });
-  }
-
-  private CompletableFuture<Optional<LogRecord>> resolveFence(
-      long logId, LogRecord fenced, CompletableFuture<Boolean> write) {
-    return write
-        .exceptionallyCompose(
-            failure ->
-                StoreException.getCode(failure) == ErrorCode.OUTCOME_UNKNOWN
-                    ? completedFuture(false)
-                    : failedFuture(failure))
-        .thenCompose(
-            isWritten -> isWritten ? completedFuture(Optional.of(fenced)) : fenceRecord(logId));
-  }
-
-  /** A missing segment is data loss unless another process has deleted the whole log. */
-  private CompletableFuture<Void> ignoreIfDeleted(long logId, Throwable failure) {
-    if (StoreException.getCode(failure) != ErrorCode.NOT_FOUND) {
-      return failedFuture(failure);
-    }
-    return records
-        .readState(logId)
-        .thenCompose(
-            state -> state instanceof Deleted ? Futures.completedVoid() : failedFuture(failure));
   }
 
   /**

@@ -143,8 +143,7 @@ final class FollowerStream {
     }
     ShipRowsRequest request = createRequest();
     // A server with few writes keeps no buffer.
-    ByteWriter nextSpareBuffer =
-        unsentLogBytes >= logBytesPerRequest ? unsentRows : new ByteWriter(0);
+    ByteWriter nextSpareBuffer = isIdle() ? new ByteWriter(0) : unsentRows;
     unsentRows = spareBuffer;
     unsentSections.clear();
     unsentLogBytes = 0;

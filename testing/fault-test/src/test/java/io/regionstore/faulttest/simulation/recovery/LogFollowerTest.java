@@ -11,14 +11,12 @@ import io.regionstore.client.UndoMode;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
 import io.regionstore.fileservice.FileMethods;
-import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.ClusterMethods;
-import io.regionstore.protocol.PackedMutations;
-import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.ShipRowsRequest;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.simulation.NetworkRule;
+import io.regionstore.simulation.SimulatedNetwork;
 import io.regionstore.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -121,7 +119,7 @@ class LogFollowerTest {
     script.splitAt("m");
     writeAndShipRows();
     script.await(script.admin.flushTable(TABLE));
-    shipRows();
+    writeAndShipRows();
     mergeRegions();
     writeRows();
     if (shipsRowsAfterMerge) {
@@ -236,41 +234,43 @@ class LogFollowerTest {
     assertThat(errors).anyMatch(error -> error.contains("no copy of logId=1000"));
   }
 
-  /** The memtable's merge of a row's writes would drop the cells of an unknown family. */
+  /** A memtable applies the version limit when it merges the writes of a row. */
   @Test
   void insertsNoRowUnderOutdatedSchema() {
     startCluster(Map.of("region.follower-backlog", "1B", "master.failure-timeout", "10m"));
+    script.await(setRetention(new Retention.MaxVersions(1)));
+    var _ = setRetention(Retention.KEEP_ALL);
+    SimulatedNetwork network = script.simulation.getNetwork();
+    NetworkRule slowReplies =
+        network.delayMessages(
+            NetworkRule.matchReplies(ClusterMethods.HEARTBEAT), Duration.ofMillis(500));
+    while (!script.getSchema().getPendingSchemaChange().getSuspendsReads()) {
+      script.simulation.runFor(Duration.ofMillis(50));
+    }
+    script.simulation.runFor(Duration.ofMillis(300));
+    slowReplies.remove();
     NetworkRule slowHeartbeats =
-        script
-            .simulation
-            .getNetwork()
-            .delayMessages(
-                NetworkRule.matchRequests(ClusterMethods.HEARTBEAT)
-                    .and(message -> !message.destination().equals(owner.getAddress())),
-                Duration.ofSeconds(10));
-    var _ =
-        script.admin.alterTable(
-            TABLE, List.of(new TableChange.AddFamily("added", Retention.KEEP_ALL)));
-    script.simulation.runFor(Duration.ofSeconds(1));
-    int familyId = script.getSchema().getLastFamilyId();
+        network.delayMessages(
+            NetworkRule.matchRequests(ClusterMethods.HEARTBEAT)
+                .and(message -> !message.destination().equals(owner.getAddress())),
+            Duration.ofSeconds(12));
+    script.simulation.runFor(Duration.ofSeconds(2));
     for (int index = 0; index < 10; index++) {
-      var mutations = new ByteWriter(0);
-      PackedMutations.writeSetCell(
-          mutations, familyId, new byte[] {(byte) index}, 1_000, new byte[1]);
-      assertThat(
-              script
-                  .writeRowEntry("a", RowEntryCursor.NO_CLIENT_ID, 0, mutations)
-                  .getRejectionsList())
-          .isEmpty();
+      writeRows();
     }
     shipRows();
+    assertThat(sumMetric("memtable.bytes")).isEqualTo(owner.readGauge("memtable.bytes"));
     slowHeartbeats.remove();
-    script.simulation.runFor(Duration.ofSeconds(5));
+    script.simulation.runFor(Duration.ofSeconds(15));
 
     owner.getProcess().kill();
 
-    assertThat(script.await(script.table.get("a")).orElseThrow().getCells()).hasSize(10);
+    assertExpectedRows();
     assertThat(countRegionsOpenedFromCopies()).isOne();
+  }
+
+  private CompletableFuture<?> setRetention(Retention rule) {
+    return script.admin.alterTable(TABLE, List.of(new TableChange.SetRetention(FAMILY, rule)));
   }
 
   @Test
