@@ -230,9 +230,11 @@ public final class RegionServer implements Service {
         });
     transport.serve(
         ClusterMethods.PREPARE_TAKEOVER,
-        request ->
-            completedFuture(
-                getHost(request.getServerId()).getFollower().prepareTakeover(request.getLogId())));
+        request -> {
+          RegionHost host = getHost(request.getServerId());
+          host.getReplayer().startSpeculation(request.getLogId(), request.getRecordsList());
+          return completedFuture(host.getFollower().prepareTakeover(request.getLogId()));
+        });
   }
 
   private void serveBackupMethods(Transport transport) {
