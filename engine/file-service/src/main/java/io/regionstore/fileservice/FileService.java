@@ -1,13 +1,10 @@
 package io.regionstore.fileservice;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /**
  * Replicated append-only files, as their users see them.
@@ -55,12 +52,6 @@ public interface FileService {
    * the file was deleted.
    */
   CompletableFuture<byte[]> read(long fileId, long offset, int length);
-
-  /** Returns a reader of what any replica has synced. A seal may omit those bytes. */
-  default CompletableFuture<Function<RangeRequest, CompletableFuture<byte[]>>> openUnsealed(
-      long fileId) {
-    return completedFuture(range -> read(fileId, range.offset(), range.length()));
-  }
 
   /**
    * Fences the file's writer, seals the file unless it is sealed, and returns its length. That

@@ -47,9 +47,6 @@ public interface LogService {
    */
   CompletableFuture<Void> replayTail(long logId, LogPosition position, EntryConsumer consumer);
 
-  /** Replays a prefix of a log that may be open, and returns its end for {@link #replayTail}. */
-  CompletableFuture<LogPosition> replayPrefix(long logId, long fromLsn, EntryConsumer consumer);
-
   /** Deletes a fenced log and its segments. */
   CompletableFuture<Void> deleteLog(long logId);
 

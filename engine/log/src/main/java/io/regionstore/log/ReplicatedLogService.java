@@ -114,20 +114,6 @@ public final class ReplicatedLogService implements LogService {
         logId, new LogReplay(environment, fileService, logId, position.lsn(), position, consumer));
   }
 
-  @Override
-  public CompletableFuture<LogPosition> replayPrefix(
-      long logId, long fromLsn, EntryConsumer consumer) {
-    return records
-        .readState(logId)
-        .thenCompose(
-            state ->
-                new PrefixReplay(environment, fileService, fromLsn, consumer)
-                    .replaySegments(
-                        state instanceof Open open
-                            ? open.logRecord()
-                            : requireFenced(logId, state)));
-  }
-
   private CompletableFuture<Void> runReplay(long logId, LogReplay replay) {
     return fencedLogs
         .takeLog(logId)

@@ -5,7 +5,6 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.runtime.compression.Codec;
 import java.nio.ByteBuffer;
-import java.util.Optional;
 
 /**
  * Decodes one segment, which arrives in chunks of any size. Only a batch that spans chunks is
@@ -20,18 +19,10 @@ final class SegmentDecoder {
   private ByteBuffer partialBatch = ByteBuffer.allocate(BatchHeader.SIZE_BYTES);
 
   private long nextLsn;
-  private long decodedBytes;
-  private boolean hasFragment;
 
   SegmentDecoder(long firstLsn, EntryConsumer consumer) {
     this.nextLsn = firstLsn;
     this.consumer = consumer;
-  }
-
-  Optional<LogPosition> findPosition(long fileId) {
-    return hasFragment
-        ? Optional.empty()
-        : Optional.of(new LogPosition(nextLsn - 1, fileId, decodedBytes, nextLsn));
   }
 
   /** Returns the LSN after the last decoded entry. */
@@ -72,7 +63,6 @@ final class SegmentDecoder {
   }
 
   private void decodeBatch(BatchHeader header, byte[] bytes, int offset) {
-    decodedBytes += header.getBatchBytes();
     int payloadOffset = offset + BatchHeader.SIZE_BYTES;
     if (header.firstLsn() != nextLsn) {
       throw createCorruption("starts at firstLsn=" + header.firstLsn());
@@ -93,7 +83,6 @@ final class SegmentDecoder {
   @SuppressWarnings("ByteBufferBackingArray") // The payload comes from ByteBuffer.wrap.
   private void decodeRecord(ByteBuffer payload) {
     int tag = readInt(payload);
-    hasFragment |= tag == BatchHeader.FRAGMENT_TAG;
     int length =
         tag == BatchHeader.FRAGMENT_TAG || tag == BatchHeader.DELTA_TAG ? readInt(payload) : tag;
     if (length < 0 || length > payload.remaining()) {

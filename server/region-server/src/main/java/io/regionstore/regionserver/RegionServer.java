@@ -230,11 +230,9 @@ public final class RegionServer implements Service {
         });
     transport.serve(
         ClusterMethods.PREPARE_TAKEOVER,
-        request -> {
-          RegionHost host = getHost(request.getServerId());
-          host.getReplayer().startSpeculation(request.getLogId(), request.getRecordsList());
-          return completedFuture(host.getFollower().prepareTakeover(request.getLogId()));
-        });
+        request ->
+            completedFuture(
+                getHost(request.getServerId()).getFollower().prepareTakeover(request.getLogId())));
   }
 
   private void serveBackupMethods(Transport transport) {

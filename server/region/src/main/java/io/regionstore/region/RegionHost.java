@@ -114,7 +114,6 @@ public final class RegionHost {
   private final UpdateHandler updateHandler;
   private final RangeDeleteHandler rangeDeleteHandler;
   private final LogShipper shipper;
-  private final LogReplayer replayer;
   private final LogFollower follower;
   private final RegionOpener opener;
   private final RegionReleaser releaser;
@@ -194,8 +193,14 @@ public final class RegionHost {
     shipper = new LogShipper(host, process.transport());
     follower = new LogFollower(host);
     follower.start();
-    replayer = new LogReplayer(host, logService, flusher, jobCommitter, follower);
-    opener = new RegionOpener(host, fileService, commitQueue, replayer, flusher, heldRequests);
+    opener =
+        new RegionOpener(
+            host,
+            fileService,
+            commitQueue,
+            new LogReplayer(host, logService, flusher, jobCommitter, follower),
+            flusher,
+            heldRequests);
     releaser = new RegionReleaser(host, process.transport(), flusher, commitQueue);
     acceptor = new RegionAcceptor(host, opener, commitQueue);
 
@@ -262,10 +267,6 @@ public final class RegionHost {
    */
   public CompletableFuture<Void> openRegions(List<RegionRecord> records) {
     return opener.openRegions(records).thenRun(() -> records.forEach(this::checkIsHosted));
-  }
-
-  public LogReplayer getReplayer() {
-    return replayer;
   }
 
   public LogShipper getShipper() {

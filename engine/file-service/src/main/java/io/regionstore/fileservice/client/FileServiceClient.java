@@ -1,7 +1,6 @@
 package io.regionstore.fileservice.client;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
@@ -41,7 +40,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -192,24 +190,6 @@ public final class FileServiceClient implements FileService {
                     ? failedFuture(failure)
                     : retryBriefly(
                         () -> readRange(reloadIfReachable(fileId), fileId, offset, length)));
-  }
-
-  @Override
-  public CompletableFuture<Function<RangeRequest, CompletableFuture<byte[]>>> openUnsealed(
-      long fileId) {
-    return cache
-        .getFile(fileId)
-        .thenApply(
-            file ->
-                range -> {
-                  int length =
-                      file.hasSealedLength()
-                          ? Math.clamp(file.getSealedLength() - range.offset(), 0, range.length())
-                          : range.length();
-                  return length == 0
-                      ? completedFuture(new byte[0])
-                      : reader.read(file, new RangeRequest(fileId, range.offset(), length));
-                });
   }
 
   @Override

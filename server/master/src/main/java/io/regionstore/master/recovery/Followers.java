@@ -7,21 +7,17 @@ import io.regionstore.master.store.MetadataState;
 import io.regionstore.master.store.ServerRecord;
 import io.regionstore.master.term.MasterTerm;
 import io.regionstore.metadata.CopyCoverage;
-import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.FollowedRanges;
 import io.regionstore.protocol.PrefetchRegionsRequest;
 import io.regionstore.protocol.PrepareTakeoverRequest;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.SetFollowersRequest;
-import io.regionstore.region.core.RegionSettings;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -77,45 +73,10 @@ final class Followers {
       return completedFuture(List.of());
     }
     updateRing();
-    if (term.getSetting(RegionSettings.SPECULATIVE_REPLAY)) {
-      return completedFuture(
-          startSpeculation(serverId, ring.listSuccessors(owner, FOLLOWER_COUNT)));
-    }
     return Futures.collectAll(
         ring.listSuccessors(owner, QUERIED_SERVER_COUNT).stream()
             .map(follower -> prepareFollower(follower.getServerId(), serverId))
             .toList());
-  }
-
-  private List<Candidate> startSpeculation(long logId, List<ServerRecord> servers) {
-    List<RegionRecord> records =
-        state.getOwnedRegions(logId).stream()
-            .filter(it -> it.getRedoPointsCount() == 1 && RecordTransitions.isOpenedByOwner(it))
-            .toList();
-    var candidates = new ArrayList<Candidate>();
-    for (ServerRecord server : servers) {
-      var request =
-          PrepareTakeoverRequest.newBuilder().setServerId(server.getServerId()).setLogId(logId);
-      var tablesById = new TreeMap<Long, FollowedRanges.Table.Builder>();
-      for (int index = candidates.size(); index < records.size(); index += servers.size()) {
-        RegionRecord record = records.get(index);
-        request.addRecords(record);
-        tablesById
-            .computeIfAbsent(
-                record.getTableId(), id -> FollowedRanges.Table.newBuilder().setTableId(id))
-            .addCompleteRangesBuilder()
-            .setStartKey(record.getStartKey())
-            .setEndKey(record.getEndKey());
-      }
-      FollowedRanges.Builder ranges = FollowedRanges.newBuilder();
-      tablesById.values().forEach(ranges::addTables);
-      var _ =
-          monitor.callServer(
-              server.getServerId(), ClusterMethods.PREPARE_TAKEOVER, request.build(), CALL_TIMEOUT);
-      candidates.add(new Candidate(server.getServerId(), new CopyCoverage(logId, ranges.build())));
-      prefetchFiles(candidates.getLast(), logId);
-    }
-    return candidates;
   }
 
   private CompletableFuture<Candidate> prepareFollower(long followerId, long logId) {

@@ -45,13 +45,6 @@ public final class RegionSettings {
           "64MiB",
           "The rows of one server that a follower keeps unsorted until a takeover. A smaller size shortens the takeover, and costs CPU time for each further row.");
 
-  /** An alternative to {@link #LOG_SHIPPING} with no steady cost. See journal/log-followers.md. */
-  public static final Setting<Boolean> SPECULATIVE_REPLAY =
-      Setting.ofBoolean(
-          "region.speculative-replay",
-          "false",
-          "Whether four servers start to replay a server's open log when the master first suspects it.");
-
   public static final Setting<Integer> MAX_FILE_COUNT =
       Setting.ofCount(
           "region.max-file-count",
@@ -105,7 +98,6 @@ public final class RegionSettings {
           LOG_MAX_SIZE,
           LOG_SHIPPING,
           FOLLOWER_BACKLOG,
-          SPECULATIVE_REPLAY,
           MAX_FILE_COUNT,
           MAX_CONCURRENT_FLUSHES,
           MAX_CONCURRENT_COMPACTIONS,

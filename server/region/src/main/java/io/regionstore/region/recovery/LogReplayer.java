@@ -11,13 +11,10 @@ import io.regionstore.region.core.Region;
 import io.regionstore.region.core.ReplayBudget;
 import io.regionstore.region.maintenance.Flusher;
 import io.regionstore.runtime.Futures;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
@@ -42,7 +39,6 @@ public final class LogReplayer {
   private final JobCommitter jobCommitter;
   private final LogFollower follower;
   private final ReplayBudget budget;
-  private final Map<Long, SpeculativeReplay> speculationsByLogId = new HashMap<>();
 
   public LogReplayer(
       HostContext host,
@@ -56,23 +52,6 @@ public final class LogReplayer {
     this.flusher = flusher;
     this.jobCommitter = jobCommitter;
     budget = new ReplayBudget(host);
-  }
-
-  /** Starts to replay the open log {@code logId}, for a takeover within 3 s. */
-  public void startSpeculation(long logId, List<RegionRecord> records) {
-    if (!records.isEmpty() && !speculationsByLogId.containsKey(logId)) {
-      var speculation = new SpeculativeReplay(host, logService, logId, records);
-      speculationsByLogId.put(logId, speculation);
-      host.environment()
-          .getEventLoop()
-          .schedule(
-              Duration.ofSeconds(3),
-              () -> {
-                if (speculationsByLogId.remove(logId, speculation)) {
-                  speculation.release();
-                }
-              });
-    }
   }
 
   /** Returns a test of whether a region needs only the tail of a log that this host follows. */
@@ -134,11 +113,6 @@ public final class LogReplayer {
       AtomicBoolean hasSpillFailed) {
     if (regions.isEmpty()) {
       return Futures.completedVoid();
-    }
-    SpeculativeReplay speculation = speculationsByLogId.get(logIds.getLast());
-    if (speculation != null && regions.stream().allMatch(speculation::coversRegion)) {
-      speculationsByLogId.remove(logIds.getLast());
-      return speculation.installRows(regions, claims);
     }
     var spilledFiles = new SpilledFiles(host, flusher, jobCommitter, regions);
     LogCopy copy = follower.takeCopy(logIds.getLast(), regions);
