@@ -20,7 +20,7 @@ public final class Report {
 
   private final Map<String, String> formattedTables = new HashMap<>();
 
-  Report() {}
+  public Report() {}
 
   /** Returns the fields. A null value was not measured. */
   public Map<String, @Nullable Object> getFields() {

@@ -270,6 +270,20 @@ public final class Master implements Service {
 
   @Override
   public void reportMetrics(MetricSink sink) {
+    sink.addGauge(
+        "master.following",
+        "1 on a standby that has a copy of the metadata",
+        election.hasReplica() ? 1 : 0);
+    context
+        .environment()
+        .getEventLoop()
+        .getIdleNanos()
+        .ifPresent(
+            nanos ->
+                sink.addCounter(
+                    "master.loop.idle.seconds",
+                    "The time for which the event loop has waited for work",
+                    nanos / 1e9));
     ActiveMaster master = election.findActiveMaster();
     if (master != null) {
       sink.addGauge(

@@ -175,6 +175,10 @@ final class MasterElection {
     return isHandingOver;
   }
 
+  boolean hasReplica() {
+    return follower.hasReplica();
+  }
+
   /** Returns whether this master is a standby that would have to load the metadata. */
   boolean isCopyingMetadata() {
     return role instanceof Standby && !follower.hasReplica();

@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Calls the active master, wherever it is now. Each call makes one attempt. */
-final class MasterConnection implements MetadataCommitter {
+public final class MasterConnection implements MetadataCommitter {
   /**
    * Above the round trip at which heartbeats count as missed, so that a server which the master
    * keeps alive can also commit. A call to a paused master ends sooner, with its successor's term.
@@ -38,14 +38,14 @@ final class MasterConnection implements MetadataCommitter {
   private @Nullable Address address;
   private CompletableFuture<Void> lookup = Futures.completedVoid();
 
-  MasterConnection(ProcessContext process) {
+  public MasterConnection(ProcessContext process) {
     transport = process.transport();
     loop = process.environment().getEventLoop();
     registry = new MasterRegistry(process.coordinationStore());
   }
 
   /** Takes note of a master, unless one with a higher term is known. */
-  void observeMaster(long masterTerm, String masterAddress) {
+  public void observeMaster(long masterTerm, String masterAddress) {
     if (masterTerm > term && !masterAddress.isEmpty()) {
       term = masterTerm;
       address = Address.parse(masterAddress);
@@ -55,11 +55,11 @@ final class MasterConnection implements MetadataCommitter {
   }
 
   /** Returns the address of the newest master that is known, or an empty string. */
-  String getMasterAddress() {
+  public String getMasterAddress() {
     return Objects.toString(address, "");
   }
 
-  <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> method, Q request) {
+  public <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> method, Q request) {
     CompletableFuture<R> response =
         address == null
             ? Futures.fail(ErrorCode.UNAVAILABLE, "no active master is known")

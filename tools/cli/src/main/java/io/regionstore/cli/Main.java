@@ -112,6 +112,7 @@ public final class Main {
     CommandLine bench = commandLine.getSubcommands().get("bench");
     if (bench != null) {
       bench.addSubcommand(LocalBenchCommand.class);
+      bench.addSubcommand(ControlPlaneBenchCommand.class);
     }
     commandLine.getCommandSpec().version("regionstore " + ServerProcess.getVersion());
     return commandLine
