@@ -53,6 +53,7 @@ import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.MergeRegionsRequest;
 import io.regionstore.protocol.MoveRegionRequest;
 import io.regionstore.protocol.ReadSnapshotRequest;
+import io.regionstore.protocol.RegionPageToken;
 import io.regionstore.protocol.SnapshotHandle;
 import io.regionstore.protocol.SnapshotPage;
 import io.regionstore.protocol.SplitRegionRequest;
@@ -65,6 +66,7 @@ import io.regionstore.runtime.StoreException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -413,10 +415,34 @@ final class DefaultAsyncAdmin implements AsyncAdmin, MasterCaller {
 
   @Override
   public CompletableFuture<List<RegionInfo>> listRegions(String tableName) {
-    return startRead(
-        AdminMethods.LIST_REGIONS,
-        buildTableRequest(tableName).build(),
-        list -> list.getRegionsList().stream().map(AdminMessages::decodeRegion).toList());
+    return startCall(
+        admin ->
+            listRemainingRegions(
+                admin,
+                buildTableRequest(tableName)
+                    .setPageToken(RegionPageToken.getDefaultInstance())
+                    .build(),
+                new ArrayList<>()));
+  }
+
+  private static CompletableFuture<List<RegionInfo>> listRemainingRegions(
+      DefaultAsyncAdmin admin, TableRequest request, List<RegionInfo> regions) {
+    return admin
+        .submitCall(Kind.READ, AdminMethods.LIST_REGIONS, () -> request)
+        .thenCompose(
+            page -> {
+              if (page.getRegionsCount() > 0 && page.getRegions(0).getStartKey().isEmpty()) {
+                regions.clear(); // A new snapshot, as after a change of master.
+              }
+              page.getRegionsList()
+                  .forEach(region -> regions.add(AdminMessages.decodeRegion(region)));
+              return page.hasNextPageToken()
+                  ? listRemainingRegions(
+                      admin,
+                      request.toBuilder().setPageToken(page.getNextPageToken()).build(),
+                      regions)
+                  : CompletableFuture.completedFuture(List.copyOf(regions));
+            });
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.regionstore.rpc;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.time.Duration;
@@ -41,6 +42,11 @@ public record RpcMethod<Q, R>(
         trafficClass,
         Codec.forProtobuf(requestParser),
         Codec.forProtobuf(responseParser));
+  }
+
+  /** Returns this method for a handler that has serialized its response, off the event loop. */
+  public RpcMethod<Q, ByteString> withEncodedResponse() {
+    return new RpcMethod<>(id, name, trafficClass, requestCodec, new ByteStringCodec(), options);
   }
 
   public RpcMethod<Q, R> withOptions(CallOptions newOptions) {

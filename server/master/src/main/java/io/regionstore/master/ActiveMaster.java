@@ -27,6 +27,7 @@ import io.regionstore.master.snapshot.SnapshotLeases;
 import io.regionstore.master.standby.MetadataFeed;
 import io.regionstore.master.status.CheckScheduler;
 import io.regionstore.master.status.ConsistencyChecker;
+import io.regionstore.master.status.RegionLister;
 import io.regionstore.master.status.StatusCollector;
 import io.regionstore.master.status.StatusReporter;
 import io.regionstore.master.store.GrowthLimiter;
@@ -76,6 +77,7 @@ final class ActiveMaster {
   final RegionAdmin regionAdmin;
   final MergeCoordinator merges;
   final StatusReporter statusReporter;
+  final RegionLister regionLister;
   final ConsistencyChecker checker;
   final CheckScheduler checkScheduler;
   final PendingRequestLimiter requestLimiter;
@@ -131,7 +133,8 @@ final class ActiveMaster {
             store,
             clock::estimateTimeMicros,
             new BackupJobRun.Services(backupAdmin, snapshotAdmin, tableAdmin, monitor));
-    statusReporter = new StatusReporter(term, store, metadataRegion, monitor);
+    statusReporter = new StatusReporter(store, monitor);
+    regionLister = new RegionLister(store, metadataRegion, monitor);
     statusCollector =
         new StatusCollector(
             term, store.getState(), monitor, clock, splitResolver, fileService, repairer);

@@ -10,6 +10,7 @@ import io.regionstore.coordination.ProcessContext;
 import io.regionstore.coordination.WallClockService;
 import io.regionstore.master.standby.MetadataFeed;
 import io.regionstore.master.status.ClusterStatusView;
+import io.regionstore.master.status.RegionLister;
 import io.regionstore.master.status.ServerActivity;
 import io.regionstore.master.store.MetadataRegion;
 import io.regionstore.master.term.MasterSettings;
@@ -103,7 +104,7 @@ public final class Master implements Service {
     serveChange(
         AdminMethods.MERGE_REGIONS, (master, request) -> master.merges.mergeRegions(request));
     serveIfActive(
-        AdminMethods.LIST_REGIONS, (master, request) -> master.statusReporter.listRegions(request));
+        RegionLister.LIST_REGIONS, (master, request) -> master.regionLister.listRegions(request));
     serveChange(
         AdminMethods.CREATE_SNAPSHOT,
         (master, request) ->

@@ -1,8 +1,5 @@
 package io.regionstore.cli;
 
-import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Command;
 import io.regionstore.bench.controlplane.ControlPlaneBenchmark;
 import io.regionstore.bench.controlplane.ControlPlaneOptions;
 import io.regionstore.bench.local.OwnBuild;
@@ -12,6 +9,9 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 
 @Command(
     name = "control-plane",

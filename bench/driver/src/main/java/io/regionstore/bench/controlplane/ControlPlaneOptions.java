@@ -1,8 +1,8 @@
 package io.regionstore.bench.controlplane;
 
-import picocli.CommandLine.Option;
 import io.regionstore.options.ParsingConverter;
 import java.time.Duration;
+import picocli.CommandLine.Option;
 
 /** The options of {@code bench control-plane}. The defaults are ten times the design point. */
 public final class ControlPlaneOptions {
@@ -70,6 +70,4 @@ public final class ControlPlaneOptions {
   long getFileCount() {
     return (long) getShardCount() * regionsPerShard * filesPerRegion;
   }
-
-  
 }

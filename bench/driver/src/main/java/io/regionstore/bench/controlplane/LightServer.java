@@ -1,6 +1,5 @@
 package io.regionstore.bench.controlplane;
 
-import org.HdrHistogram.Recorder;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -45,6 +44,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.HdrHistogram.Recorder;
 
 /**
  * What the master and the coordinators see of one region server process: its port, its session, its

@@ -1,7 +1,5 @@
 package io.regionstore.bench.controlplane;
 
-import org.HdrHistogram.Histogram;
-import org.HdrHistogram.Recorder;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
@@ -9,6 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
 import org.jspecify.annotations.Nullable;
 
 /** What the light servers and the listers observe. Thread-safe. Durations are in nanoseconds. */

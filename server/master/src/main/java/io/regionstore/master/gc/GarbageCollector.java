@@ -46,7 +46,7 @@ public final class GarbageCollector {
 
   /** Starts collecting. All of the store's present state is durable. */
   public void start() {
-    store.getState().getRows().forEach(this::enqueueIfGarbage);
+    store.getState().streamGarbageRows().forEach(this::enqueueIfGarbage);
     store.addListener(changes -> changes.forEach(change -> enqueueIfGarbage(change.newRow())));
     term.runPeriodically(POLL_INTERVAL, this::startDueDeletions);
   }

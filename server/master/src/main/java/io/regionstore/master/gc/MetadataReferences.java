@@ -6,21 +6,26 @@ import io.regionstore.fileservice.FileService;
 import io.regionstore.fileservice.FileService.FileSummary;
 import io.regionstore.fileservice.repair.ReferenceSource;
 import io.regionstore.log.LogService;
+import io.regionstore.master.store.MetadataRow;
+import io.regionstore.master.store.MetadataRows;
 import io.regionstore.master.store.MetadataStore;
 import io.regionstore.master.store.ReferenceCounts;
 import io.regionstore.master.term.MasterTerm;
+import io.regionstore.protocol.FileReference;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -54,7 +59,11 @@ public final class MetadataReferences implements ReferenceSource {
     if (overdueIds.isEmpty()) {
       return completedFuture(overdueIds);
     }
-    long[] logIds = copyIds(ReferenceCounts::getLogIds);
+    long[] logIds =
+        streamCounts()
+            .flatMap(counts -> counts.getLogIds().stream())
+            .mapToLong(Long::longValue)
+            .toArray();
     return logService
         .listSegmentIds()
         .thenCompose(
@@ -66,14 +75,13 @@ public final class MetadataReferences implements ReferenceSource {
                           // Any of fileIds may be a segment of a log whose record is lost.
                           checkNoneIsReferenced(
                               "logId",
-                              selectAbsent(logIds, segmentIdsByLogId.keySet()),
-                              ReferenceCounts::getLogIds);
+                              selectAbsent(Arrays.stream(logIds), segmentIdsByLogId.keySet()),
+                              this::isLogReferenced);
                           var unreferencedIds = new HashSet<>(overdueIds);
                           segmentIdsByLogId
                               .values()
                               .forEach(ids -> ids.forEach(unreferencedIds::remove));
-                          unreferencedIds.removeIf(
-                              fileId -> isReferenced(fileId, ReferenceCounts::getFileIds));
+                          unreferencedIds.removeIf(this::isFileReferenced);
                           return unreferencedIds;
                         }));
   }
@@ -83,7 +91,8 @@ public final class MetadataReferences implements ReferenceSource {
    * that has lost commits references the files which those commits replaced.
    */
   CompletableFuture<Void> verifyReferencedFilesExist() {
-    long[] fileIds = copyIds(ReferenceCounts::getFileIds);
+    List<Collection<MetadataRow>> rowsByStore =
+        stores.stream().map(store -> store.getState().getRows()).toList();
     return fileService
         .listFiles()
         .thenCompose(
@@ -91,10 +100,15 @@ public final class MetadataReferences implements ReferenceSource {
                 term.computeInBackground(
                     () ->
                         selectAbsent(
-                            fileIds,
+                            rowsByStore.stream()
+                                .flatMap(Collection::stream)
+                                .flatMap(
+                                    row ->
+                                        MetadataRows.getRegionRecord(row).getFilesList().stream())
+                                .mapToLong(FileReference::getFileId),
                             files.stream().map(FileSummary::fileId).collect(Collectors.toSet()))))
         .thenAccept(
-            absentIds -> checkNoneIsReferenced("fileId", absentIds, ReferenceCounts::getFileIds));
+            absentIds -> checkNoneIsReferenced("fileId", absentIds, this::isFileReferenced));
   }
 
   @Override
@@ -103,7 +117,7 @@ public final class MetadataReferences implements ReferenceSource {
   }
 
   boolean isLogReferenced(long logId) {
-    return isReferenced(logId, ReferenceCounts::getLogIds);
+    return streamCounts().anyMatch(counts -> counts.isLogReferenced(logId));
   }
 
   private Set<Long> selectPastGracePeriod(Set<Long> fileIds) {
@@ -118,10 +132,9 @@ public final class MetadataReferences implements ReferenceSource {
   }
 
   /** An id that is referenced before and after a listing must be in that listing. */
-  private void checkNoneIsReferenced(
-      String idName, long[] absentIds, Function<ReferenceCounts, Set<Long>> getIds) {
+  private void checkNoneIsReferenced(String idName, long[] absentIds, LongPredicate isReferenced) {
     for (long id : absentIds) {
-      if (isReferenced(id, getIds)) {
+      if (isReferenced.test(id)) {
         throw new StoreException(
             ErrorCode.CORRUPTED,
             "the metadata references %s=%d, which has no record in the coordination store"
@@ -130,19 +143,15 @@ public final class MetadataReferences implements ReferenceSource {
     }
   }
 
-  private boolean isReferenced(long id, Function<ReferenceCounts, Set<Long>> getIds) {
-    return streamCounts().map(getIds).anyMatch(ids -> ids.contains(id));
-  }
-
-  private long[] copyIds(Function<ReferenceCounts, Set<Long>> getIds) {
-    return streamCounts().map(getIds).flatMap(Set::stream).mapToLong(Long::longValue).toArray();
+  private boolean isFileReferenced(long fileId) {
+    return streamCounts().anyMatch(counts -> counts.isFileReferenced(fileId));
   }
 
   private Stream<ReferenceCounts> streamCounts() {
     return stores.stream().map(store -> store.getState().getReferenceCounts());
   }
 
-  private static long[] selectAbsent(long[] ids, Set<Long> existingIds) {
-    return Arrays.stream(ids).filter(id -> !existingIds.contains(id)).toArray();
+  private static long[] selectAbsent(LongStream ids, Set<Long> existingIds) {
+    return ids.filter(id -> !existingIds.contains(id)).toArray();
   }
 }

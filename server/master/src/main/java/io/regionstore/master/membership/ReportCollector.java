@@ -43,6 +43,17 @@ final class ReportCollector {
     return isDue;
   }
 
+  /**
+   * Returns whether a query needs a new report of {@code session}. Unless its regions are changing,
+   * queries stay within the bound of the periodic reports, so they get current sizes from a small
+   * cluster and cached ones from a large one.
+   */
+  boolean isReportStale(ServerSession session) {
+    return session.load.onlineCount() != state.getOwnedRegions(session.getId()).size()
+        || term.getNowNanos() - session.lastReportNanos
+            >= REPORT_INTERVAL_PER_REGION.toNanos() * state.getRegionCount();
+  }
+
   void markReportDue(ServerSession session) {
     session.nextReportNanos = term.getNowNanos();
   }

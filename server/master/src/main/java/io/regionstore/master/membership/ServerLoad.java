@@ -1,13 +1,19 @@
 package io.regionstore.master.membership;
 
 import io.regionstore.protocol.RegionReport;
+import io.regionstore.protocol.RegionState;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /** One server's last report, and its totals. */
 public record ServerLoad(
-    long serverId, Map<Long, RegionLoad> regionsById, long sizeBytes, double operationsPerSecond) {
+    long serverId,
+    Map<Long, RegionLoad> regionsById,
+    long sizeBytes,
+    double operationsPerSecond,
+    int onlineCount,
+    long maxMergeStallNanos) {
   /** The weight of the newest interval in a region's rate. */
   private static final double SMOOTHING_FACTOR = 0.3;
 
@@ -18,7 +24,17 @@ public record ServerLoad(
         serverId,
         regionsById,
         regions.stream().mapToLong(region -> region.report().getSizeBytes()).sum(),
-        regions.stream().mapToDouble(RegionLoad::operationsPerSecond).sum());
+        regions.stream().mapToDouble(RegionLoad::operationsPerSecond).sum(),
+        (int)
+            regions.stream()
+                .filter(region -> region.report().getState() == RegionState.ONLINE)
+                .count(),
+        regions.stream().mapToLong(region -> region.report().getMergeStallNanos()).max().orElse(0));
+  }
+
+  public boolean isServing(long regionId) {
+    RegionLoad load = regionsById.get(regionId);
+    return load != null && load.report().getState() != RegionState.OPENING;
   }
 
   /** Returns the load after {@code reports}, which follow this load by {@code elapsedSeconds}. */

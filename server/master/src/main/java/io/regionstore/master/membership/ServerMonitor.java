@@ -14,7 +14,6 @@ import io.regionstore.master.term.MasterTerm;
 import io.regionstore.metadata.RecentRegionIds;
 import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.RegionRecord;
-import io.regionstore.protocol.RegionState;
 import io.regionstore.protocol.RegisterRequest;
 import io.regionstore.protocol.RegisterResponse;
 import io.regionstore.protocol.TableSchema;
@@ -340,11 +339,12 @@ public final class ServerMonitor {
     return schema == null ? 0 : schema.getVersion();
   }
 
-  /** Completes once every live server has sent a new report or has failed to. */
+  /** Completes once every live server has a current report, or has failed to send one. */
   public CompletableFuture<Void> refreshReports() {
     return Futures.awaitAll(
         registry.listProcesses().stream()
             .filter(process -> process.shards.stream().anyMatch(registry::mayBeServing))
+            .filter(process -> process.shards.stream().anyMatch(reports::isReportStale))
             .map(heartbeats::fetchReports)
             .toList());
   }
@@ -361,8 +361,7 @@ public final class ServerMonitor {
   /** Returns whether the owner of {@code record} is alive, and last reported it as open. */
   public boolean isServed(RegionRecord record) {
     ServerSession owner = findSession(record.getOwnerId());
-    RegionLoad load = owner == null ? null : owner.load.regionsById().get(record.getRegionId());
-    return load != null && load.report().getState() != RegionState.OPENING;
+    return owner != null && owner.load.isServing(record.getRegionId());
   }
 
   /**

@@ -21,8 +21,11 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Asks each live server to open the regions that it owns and does not host. It keeps no state that
@@ -147,6 +150,13 @@ public final class Reconciler {
    */
   void recordUnservedDuration(RegionRecord record, Duration duration) {
     unservedSinceNanosByRegionId.put(record.getRegionId(), term.getNowNanos() - duration.toNanos());
+  }
+
+  Set<Long> listOwnersOfUnservedRegions() {
+    return unservedSinceNanosByRegionId.keySet().stream()
+        .flatMap(regionId -> Stream.ofNullable(state.findRegion(regionId)))
+        .map(RegionRecord::getOwnerId)
+        .collect(Collectors.toSet());
   }
 
   Map<Long, String> getOpenFailuresByServerId() {

@@ -107,7 +107,13 @@ public final class ServerRecovery {
    * Returns the regions, of live and dead owners, that are unserved for over {@code minDuration}.
    */
   public List<RegionRecord> listUnservedRegions(Duration minDuration) {
+    Set<Long> suspectIds = reconciler.listOwnersOfUnservedRegions();
     return state.getOwnerIds().stream()
+        .filter(
+            id ->
+                suspectIds.contains(id)
+                    || startNanosByServerId.containsKey(id)
+                    || monitor.getLogStallDuration(id).compareTo(minDuration) > 0)
         .flatMap(ownerId -> state.getOwnedRegions(ownerId).stream())
         .filter(record -> getUnservedDuration(record).compareTo(minDuration) > 0)
         .toList();

@@ -21,11 +21,14 @@ import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each standby the rows of the metadata, and then the entries of this term's log. It sends
@@ -102,7 +105,11 @@ public final class MetadataFeed {
   }
 
   private final class Session {
-    private final Deque<MetadataRow> unsentRows;
+    /**
+     * A background thread owns it until {@link #lastResponse} completes. Null once it is exhausted.
+     */
+    private @Nullable Iterator<MetadataRow> unsentRows;
+
     private final Deque<FollowPage> backlog = new ArrayDeque<>();
     private long backlogBytes;
     private long lastRequestNanos;
@@ -115,8 +122,8 @@ public final class MetadataFeed {
     private CompletableFuture<FollowResponse> lastResponse = failSession();
 
     /** {@code rows} are the state at {@link #durableLsn}. */
-    Session(List<MetadataRow> rows) {
-      unsentRows = new ArrayDeque<>(rows);
+    Session(Collection<MetadataRow> rows) {
+      unsentRows = rows.iterator();
       enqueuePage(FollowPage.newBuilder().setLsn(durableLsn).build());
     }
 
@@ -137,28 +144,31 @@ public final class MetadataFeed {
         nextPosition =
             position.toBuilder().setResponseIndex(position.getResponseIndex() + 1).build();
         FollowResponse.Builder response = FollowResponse.newBuilder().setNextPosition(nextPosition);
+        unsentRows = unsentRows != null && unsentRows.hasNext() ? unsentRows : null;
         lastResponse =
-            unsentRows.isEmpty() ? completedFuture(takeBacklog(response)) : takeRows(response);
+            unsentRows == null
+                ? completedFuture(takeBacklog(response))
+                : takeRows(unsentRows, response);
       }
       return position.equals(lastPosition) ? lastResponse : failSession();
     }
 
-    private CompletableFuture<FollowResponse> takeRows(FollowResponse.Builder response) {
-      List<MetadataRow> rows = takeMessages(unsentRows);
+    private CompletableFuture<FollowResponse> takeRows(
+        Iterator<MetadataRow> rows, FollowResponse.Builder response) {
       return term.computeInBackground(
-          () -> response.addPages(encodeRows(rows)).setHasMore(true).build());
+          () -> response.addPages(encodeRows(takeMessages(rows))).setHasMore(true).build());
     }
 
     private FollowResponse takeBacklog(FollowResponse.Builder response) {
-      List<FollowPage> pages = takeMessages(backlog);
-      backlogBytes -= pages.stream().mapToLong(FollowPage::getSerializedSize).sum();
+      List<FollowPage> pages = takeMessages(backlog.iterator());
+      pages.forEach(_ -> backlogBytes -= backlog.removeFirst().getSerializedSize());
       return response.addAllPages(pages).setHasMore(!backlog.isEmpty()).build();
     }
 
-    private static <T extends MessageLite> List<T> takeMessages(Deque<T> queue) {
+    private static <T extends MessageLite> List<T> takeMessages(Iterator<T> source) {
       var messages = new ArrayList<T>();
-      for (long sizeBytes = 0; sizeBytes < MAX_RESPONSE_BYTES && !queue.isEmpty(); ) {
-        messages.add(queue.removeFirst());
+      for (long sizeBytes = 0; sizeBytes < MAX_RESPONSE_BYTES && source.hasNext(); ) {
+        messages.add(source.next());
         sizeBytes += messages.getLast().getSerializedSize();
       }
       return messages;

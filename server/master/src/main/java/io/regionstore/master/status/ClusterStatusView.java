@@ -8,6 +8,7 @@ import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.SplitReport;
 import io.regionstore.protocol.TableSchema;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,7 +33,7 @@ public record ClusterStatusView(
     GrowthRestriction growthRestriction,
     List<String> clockWarnings) {
   /** A table with its regions in key order. */
-  public record Table(TableSchema schema, List<RegionRecord> regions) {}
+  public record Table(TableSchema schema, Collection<RegionRecord> regions) {}
 
   /** A live region server, with each shard's last report by server id and region id. */
   public record Server(

@@ -111,8 +111,7 @@ public final class StatusCollector {
             .map(TableRecord::getSchema)
             .map(
                 schema ->
-                    new ClusterStatusView.Table(
-                        schema, List.copyOf(state.getTableRegions(schema.getTableId()))))
+                    new ClusterStatusView.Table(schema, state.getTableRegions(schema.getTableId())))
             .toList(),
         monitor.listJoinedProcesses().stream().map(StatusCollector::describeProcess).toList(),
         listSplits(),

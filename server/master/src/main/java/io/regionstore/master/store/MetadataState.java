@@ -9,10 +9,8 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -22,17 +20,22 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
 
 /**
  * The rows of the metadata table, or of the root record, with their indexes. The cost of an edit is
- * proportional to its size. Getters return live views, which the next edit changes.
+ * proportional to its size. Getters return live views, which the next edit changes. Only the rows
+ * and each table's regions are persistent maps, so that other threads can visit a version of them.
  *
  * <p>LIVE_FILES depends on {@link #applyEdit}: the edit that drops the last reference to a file, or
  * of a revoked incarnation's log, also writes its garbage row.
  */
 public final class MetadataState {
+  private static final TreePMap<ByteString, RegionRecord> NO_REGIONS =
+      TreePMap.empty(KeyRange.KEY_ORDER);
+
   private final long minServerId;
-  private final Map<String, MetadataRow> rowsByKey = new LinkedHashMap<>();
+  private TreePMap<String, MetadataRow> rowsByKey = TreePMap.empty();
   private final Map<String, TableRecord> tablesByName = new TreeMap<>();
   private final Map<Long, TableRecord> tablesById = new HashMap<>();
 
@@ -41,8 +44,7 @@ public final class MetadataState {
 
   private final Map<Long, ServerRecord> serversById = new TreeMap<>();
   private final Map<Long, RegionRecord> regionsById = new HashMap<>();
-  private final Map<Long, NavigableMap<ByteString, RegionRecord>> regionsByTableId =
-      new HashMap<>();
+  private final Map<Long, TreePMap<ByteString, RegionRecord>> regionsByTableId = new HashMap<>();
   private final Map<Long, Map<Long, RegionRecord>> regionsByOwnerId = new TreeMap<>();
   private final Map<Long, Map<String, MetadataRow>> parentRowsByFileId = new HashMap<>();
   private final Set<Long> garbageFileIds = new HashSet<>();
@@ -64,7 +66,7 @@ public final class MetadataState {
 
   /** Captures the present rows. The result indexes a copy of them, on any thread. */
   public Supplier<MetadataState> prepareCopy() {
-    List<MetadataRow> rows = List.copyOf(rowsByKey.values());
+    Collection<MetadataRow> rows = getRows();
     return () -> {
       var copy = new MetadataState(minServerId);
       rows.forEach(copy::loadRow);
@@ -74,7 +76,7 @@ public final class MetadataState {
 
   /** Adds a stored row. */
   public void loadRow(MetadataRow row) {
-    rowsByKey.put(MetadataRows.getKey(row), row);
+    rowsByKey = rowsByKey.plus(MetadataRows.getKey(row), row);
     referenceCounts.replaceRegion(RegionRecord.getDefaultInstance(), row.getRegion());
     addToIndexes(row);
   }
@@ -158,6 +160,7 @@ public final class MetadataState {
     return counters;
   }
 
+  /** Returns an immutable snapshot in key order, in constant time. */
   public Collection<MetadataRow> getRows() {
     return rowsByKey.values();
   }
@@ -259,14 +262,18 @@ public final class MetadataState {
   }
 
   public @Nullable RegionRecord findRegionByKey(long tableId, ByteString key) {
-    NavigableMap<ByteString, RegionRecord> regions = regionsByTableId.get(tableId);
-    Map.Entry<ByteString, RegionRecord> entry = regions == null ? null : regions.floorEntry(key);
+    Map.Entry<ByteString, RegionRecord> entry = getRegionsByStartKey(tableId).floorEntry(key);
     return entry == null ? null : entry.getValue();
   }
 
-  /** Returns a table's regions in key order. */
+  /** Returns an immutable snapshot of a table's regions, in constant time. */
+  public NavigableMap<ByteString, RegionRecord> getRegionsByStartKey(long tableId) {
+    return regionsByTableId.getOrDefault(tableId, NO_REGIONS);
+  }
+
+  /** Returns the values of {@link #getRegionsByStartKey}. */
   public Collection<RegionRecord> getTableRegions(long tableId) {
-    return regionsByTableId.getOrDefault(tableId, Collections.emptyNavigableMap()).values();
+    return getRegionsByStartKey(tableId).values();
   }
 
   /** Returns the ids that own at least one region, alive or not. */
@@ -281,6 +288,12 @@ public final class MetadataState {
 
   public Collection<RegionRecord> getOwnedRegions(long ownerId) {
     return regionsByOwnerId.getOrDefault(ownerId, Map.of()).values();
+  }
+
+  public Stream<MetadataRow> streamGarbageRows() {
+    return Stream.concat(
+        garbageLogIds.stream().map(MetadataRows::ofGarbageLog),
+        garbageFileIds.stream().map(MetadataRows::ofGarbageFile));
   }
 
   public Set<Long> getGarbageLogIds() {
@@ -318,13 +331,18 @@ public final class MetadataState {
                 changes.add(
                     new RowChange(key, rowsByKey.getOrDefault(key, RowChange.ABSENT), row)));
     // All removals precede all additions, because a lower daughter has its parent's start key.
-    changes.forEach(change -> removeFromIndexes(change.oldRow()));
+    for (RowChange change : changes) {
+      tablesSize = tablesSize.subtractSize(MetadataSize.estimateRowSize(change.oldRow()));
+      if (!change.keepsRegionIndexKeys()) {
+        removeFromIndexes(change.oldRow());
+      }
+    }
     for (RowChange change : changes) {
       referenceCounts.replaceRegion(change.oldRow().getRegion(), change.newRow().getRegion());
       if (change.isRemoval()) {
-        rowsByKey.remove(change.key());
+        rowsByKey = rowsByKey.minus(change.key());
       } else {
-        rowsByKey.put(change.key(), change.newRow());
+        rowsByKey = rowsByKey.plus(change.key(), change.newRow());
         addToIndexes(change.newRow());
       }
     }
@@ -354,9 +372,11 @@ public final class MetadataState {
       case REGION -> {
         RegionRecord region = row.getRegion();
         regionsById.put(region.getRegionId(), region);
-        regionsByTableId
-            .computeIfAbsent(region.getTableId(), id -> new TreeMap<>(KeyRange.KEY_ORDER))
-            .put(region.getStartKey(), region);
+        regionsByTableId.put(
+            region.getTableId(),
+            regionsByTableId
+                .getOrDefault(region.getTableId(), NO_REGIONS)
+                .plus(region.getStartKey(), region));
         regionsByOwnerId
             .computeIfAbsent(region.getOwnerId(), id -> new TreeMap<>())
             .put(region.getRegionId(), region);
@@ -373,7 +393,7 @@ public final class MetadataState {
   }
 
   private void removeFromIndexes(MetadataRow row) {
-    tablesSize = tablesSize.subtractSize(MetadataSize.estimateRowSize(row));
+
     switch (row.getContentCase()) {
       case TABLE -> {
         tablesByName.remove(row.getTable().getSchema().getName());
@@ -390,7 +410,12 @@ public final class MetadataState {
       case REGION -> {
         RegionRecord region = row.getRegion();
         regionsById.remove(region.getRegionId());
-        removeFromGroup(regionsByTableId, region.getTableId(), region.getStartKey());
+        regionsByTableId.computeIfPresent(
+            region.getTableId(),
+            (_, regions) -> {
+              var remaining = regions.minus(region.getStartKey());
+              return remaining.isEmpty() ? null : remaining;
+            });
         removeFromGroup(regionsByOwnerId, region.getOwnerId(), region.getRegionId());
       }
       case SPLIT_PARENT -> {

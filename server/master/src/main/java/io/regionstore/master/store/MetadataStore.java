@@ -12,6 +12,7 @@ import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -126,8 +127,8 @@ public final class MetadataStore implements MetadataCommitter {
   }
 
   /** Returns the present rows once they are durable, and before any later change is written. */
-  public CompletableFuture<List<MetadataRow>> captureRows() {
-    List<MetadataRow> rows = List.copyOf(state.getRows());
+  public CompletableFuture<Collection<MetadataRow>> captureRows() {
+    Collection<MetadataRow> rows = state.getRows();
     if (!queuedBatches.isEmpty()) {
       queuedBatches.getLast().isClosed = true;
     }

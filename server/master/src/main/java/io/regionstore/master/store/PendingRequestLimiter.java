@@ -3,6 +3,7 @@ package io.regionstore.master.store;
 import com.google.protobuf.MessageLite;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.TableRequest;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
@@ -21,7 +22,7 @@ public final class PendingRequestLimiter {
   /** The futures and the transport's state of one call. */
   private static final long REQUEST_OVERHEAD_BYTES = 1 << 10;
 
-  /** The captured report of a region, and its summary. Both share the keys of its record. */
+  /** A region's summary and its encoding. */
   private static final long LISTED_REGION_BYTES = 300;
 
   /** A list element that refers to a message of the state. */
@@ -56,16 +57,19 @@ public final class PendingRequestLimiter {
     long requestBytes =
         REQUEST_OVERHEAD_BYTES
             + (request instanceof MessageLite message ? message.getSerializedSize() : 0)
-            + estimateResultBytes(method);
+            + estimateResultBytes(method, request);
     pendingBytesByMethodName.merge(methodName, requestBytes, Long::sum);
     return Futures.invoke(handler)
         .whenComplete(
             (_, _) -> pendingBytesByMethodName.merge(methodName, -requestBytes, Long::sum));
   }
 
-  private long estimateResultBytes(RpcMethod<?, ?> method) {
-    if (method.equals(AdminMethods.LIST_REGIONS)) {
-      return LISTED_REGION_BYTES * state.getRegionCount();
+  private <Q> long estimateResultBytes(RpcMethod<Q, ?> method, Q request) {
+    if (method.id() == AdminMethods.LIST_REGIONS.id()) {
+      long listingBytes = LISTED_REGION_BYTES * state.getRegionCount();
+      return request instanceof TableRequest listing && listing.hasPageToken()
+          ? Math.min(listingBytes, PAGE_BYTES)
+          : listingBytes;
     }
     if (method.equals(AdminMethods.LIST_TABLES)) {
       return LIST_ELEMENT_BYTES * state.getTables().size();

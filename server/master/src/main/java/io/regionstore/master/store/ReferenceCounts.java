@@ -5,15 +5,21 @@ import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeptFiles;
 import io.regionstore.protocol.RegionRecord;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Counts the references to files and logs in the region records of tables and snapshots. It is
  * derived and never stored.
  */
 public final class ReferenceCounts {
-  private final Map<Long, Integer> countsByFileId = new HashMap<>();
+  /** One map of millions of files would block the event loop whenever it grows. */
+  private static final int PARTITION_COUNT = 251;
+
+  private final List<Map<Long, Integer>> fileCountPartitions =
+      Stream.<Map<Long, Integer>>generate(HashMap::new).limit(PARTITION_COUNT).toList();
   private final Map<Long, Integer> partialCountsByFileId = new HashMap<>();
   private final Map<Long, Integer> countsByLogId = new HashMap<>();
 
@@ -34,12 +40,7 @@ public final class ReferenceCounts {
   }
 
   public boolean isFileReferenced(long fileId) {
-    return countsByFileId.containsKey(fileId);
-  }
-
-  /** Returns a live view of the referenced files. */
-  public Set<Long> getFileIds() {
-    return countsByFileId.keySet();
+    return getFileCounts(fileId).containsKey(fileId);
   }
 
   /** Returns a live view of the referenced logs. */
@@ -55,13 +56,19 @@ public final class ReferenceCounts {
     return countsByLogId.containsKey(logId);
   }
 
+  private Map<Long, Integer> getFileCounts(long fileId) {
+    return fileCountPartitions.get(Math.floorMod(fileId, PARTITION_COUNT));
+  }
+
   private void countFiles(RegionRecord record, int delta) {
-    record.getFilesList().forEach(file -> addToCount(countsByFileId, file.getFileId(), delta));
+    record
+        .getFilesList()
+        .forEach(file -> addToCount(getFileCounts(file.getFileId()), file.getFileId(), delta));
   }
 
   private void countRegion(RegionRecord record, KeptFiles kept, int delta) {
     for (FileReference file : RecordDeltas.listChangedFiles(record, kept)) {
-      addToCount(countsByFileId, file.getFileId(), delta);
+      addToCount(getFileCounts(file.getFileId()), file.getFileId(), delta);
       if (file.getIsPartial()) {
         addToCount(partialCountsByFileId, file.getFileId(), delta);
       }

@@ -36,6 +36,14 @@ public record RowChange(String key, MetadataRow oldRow, MetadataRow newRow) {
         oldRecord, RecordDeltas.findKeptFiles(oldRecord, newRow.getRegion()));
   }
 
+  /** Returns whether the new row overwrites every index entry of the old one, as after a flush. */
+  boolean keepsRegionIndexKeys() {
+    return oldRow.hasRegion()
+        && newRow.hasRegion()
+        && !hasNewOwner()
+        && oldRow.getRegion().getStartKey().equals(newRow.getRegion().getStartKey());
+  }
+
   boolean isRemoval() {
     return newRow.getContentCase() == MetadataRow.ContentCase.CONTENT_NOT_SET;
   }

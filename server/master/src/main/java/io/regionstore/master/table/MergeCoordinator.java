@@ -107,6 +107,7 @@ public final class MergeCoordinator {
   /** Describes the merges that have kept their range offline for longer than {@code limit}. */
   public List<String> findViolations(Duration limit) {
     return monitor.listJoinedServers().stream()
+        .filter(server -> server.load.maxMergeStallNanos() > limit.toNanos())
         .flatMap(server -> server.load.regionsById().values().stream())
         .map(RegionLoad::report)
         .filter(report -> report.getMergeStallNanos() > limit.toNanos())

@@ -183,7 +183,9 @@ class StandbyTest {
     writer.accept(2);
 
     CompletableFuture<Void> comparison =
-        store.captureRows().thenAccept(rows -> assertThat(rows).hasSize(2).isEqualTo(writtenRows));
+        store
+            .captureRows()
+            .thenAccept(rows -> assertThat(rows).hasSize(2).containsExactlyElementsOf(writtenRows));
     writer.accept(3);
 
     simulation.await(comparison, TestCluster.TIMEOUT);
