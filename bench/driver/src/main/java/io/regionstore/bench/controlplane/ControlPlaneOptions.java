@@ -11,7 +11,7 @@ public final class ControlPlaneOptions {
       paramLabel = "N",
       converter = ParsingConverter.ToCount.class,
       description =
-          "Light servers, each with a port, a coordinator session and 4 shards. Default: 500.")
+          "Light servers, each with a port and 4 shards. Default: 500.")
   int processCount = 500;
 
   @Option(

@@ -47,7 +47,7 @@ import java.util.stream.IntStream;
 import org.HdrHistogram.Recorder;
 
 /**
- * What the master and the coordinators see of one region server process: its port, its session, its
+ * What the master and the coordinators see of one region server process: its port, its
  * responses to heartbeats and the calls of its shards. Only {@link #invoke} and {@link #close} may
  * be called outside its event loop.
  */
@@ -97,7 +97,7 @@ final class LightServer implements AutoCloseable {
                 new Settings(Map.of()),
                 runtime.getEnvironment(),
                 runtime.getTransport(),
-                ZooKeeperStore.connect(runtime.getEnvironment(), coordinators)));
+                new ZooKeeperStore(runtime.getEnvironment(), runtime.getTransport(), () -> coordinators, ZooKeeperStore.CALL_TIMEOUT)));
     master = new MasterConnection(context);
     catalog = new Catalog(context.coordinationStore());
     startNanos = getLoop().getMonotonicNanos();
