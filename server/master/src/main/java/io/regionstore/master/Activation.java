@@ -11,6 +11,7 @@ import io.regionstore.log.WriteAheadLog;
 import io.regionstore.master.gc.GarbageCollector;
 import io.regionstore.master.membership.FailoverProbes;
 import io.regionstore.master.membership.MapPublisher;
+import io.regionstore.master.recovery.EarlyRecovery;
 import io.regionstore.master.standby.MetadataReplica;
 import io.regionstore.master.store.MetadataRegion;
 import io.regionstore.master.store.MetadataStore;
@@ -25,8 +26,9 @@ import java.util.concurrent.CompletableFuture;
 /**
  * The steps from the claim of a term to its {@link ActiveMaster}. Three chains start together: the
  * takeover of the metadata region, which fences the predecessor, the creation of the term's log,
- * and the fences of the region servers that failed with the predecessor. The region then replays
- * its logs while the standby's copy catches up. Only a term without a usable copy scans the table.
+ * and the {@link EarlyRecovery} of the servers that failed with the predecessor. The region then
+ * replays its logs while the standby's copy catches up. Only a term without a usable copy scans the
+ * table.
  */
 final class Activation {
 
@@ -51,45 +53,37 @@ final class Activation {
   CompletableFuture<ActiveMaster> run(Optional<MetadataReplica> replica) {
     CompletableFuture<MetadataStore> takeover = RootStorage.takeOver(term, logService, fileService);
     CompletableFuture<WriteAheadLog> log = createLog();
-    fenceFailedServers();
     // The predecessor is fenced, so it confirms no change that these two miss.
     CompletableFuture<Optional<MapPublisher>> currentCopy =
         takeover.thenCompose(rootStore -> catchUp(replica, rootStore));
     CompletableFuture<Void> policy =
         takeover.thenCompose(
             _ -> term.retry(() -> policyRefresher.refreshPolicy(term.getContext())));
-    return takeover
-        .thenCombine(log, this::createRegion)
-        .thenCompose(
-            region ->
-                region
-                    .open()
-                    .thenCompose(_ -> currentCopy)
-                    .thenCompose(
-                        copy ->
-                            copy.map(CompletableFuture::completedFuture)
-                                .orElseGet(() -> loadTable(region)))
-                    .thenCombine(
-                        policy,
-                        (publisher, _) ->
-                            new ActiveMaster(
-                                term,
-                                fileService,
-                                logService,
-                                region,
-                                publisher,
-                                probes,
-                                policyRefresher)));
-  }
-
-  /**
-   * A fence is safe at any time. The recovery of these servers repeats it, at no cost if it is
-   * done.
-   */
-  private void fenceFailedServers() {
-    for (long serverId : probes.listFailedServerIds()) {
-      term.runInBackground(logService.fenceLog(serverId), "fencing serverId=" + serverId);
-    }
+    CompletableFuture<ActiveMaster> activation =
+        takeover
+            .thenCombine(log, this::createRegion)
+            .thenCompose(
+                region ->
+                    region
+                        .open()
+                        .thenCompose(_ -> currentCopy)
+                        .thenCompose(
+                            copy ->
+                                copy.map(CompletableFuture::completedFuture)
+                                    .orElseGet(() -> loadTable(region)))
+                        .thenCombine(
+                            policy,
+                            (publisher, _) ->
+                                new ActiveMaster(
+                                    term,
+                                    fileService,
+                                    logService,
+                                    region,
+                                    publisher,
+                                    probes,
+                                    policyRefresher)));
+    new EarlyRecovery(term, logService, probes).runUntil(activation);
+    return activation;
   }
 
   private CompletableFuture<Optional<MapPublisher>> catchUp(

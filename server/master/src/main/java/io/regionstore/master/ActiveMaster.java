@@ -58,6 +58,9 @@ import java.util.concurrent.CompletableFuture;
 /** The components of one term, once it owns the metadata region and has loaded its rows. */
 final class ActiveMaster {
 
+  /** The first inventory reads the whole catalog, which would delay the takeovers of a failover. */
+  private static final Duration REPAIR_START_DELAY = Duration.ofSeconds(2);
+
   final MasterTerm term;
   final FileServiceClient fileService;
   final MetadataRegion metadataRegion;
@@ -154,7 +157,7 @@ final class ActiveMaster {
     merges.start(clock);
     splitResolver.start();
     new OrphanSweeper(term, stores, references, fileService, logService).start();
-    repairer.start();
+    term.schedule(REPAIR_START_DELAY, repairer::start);
     new SnapshotCleaner(term, store).start();
     undoExpirer.start();
     snapshotLeases.start();

@@ -300,9 +300,12 @@ final class MasterElection {
   /** The term inherits the standby's file service, and so need not discover the file servers. */
   private CompletableFuture<Void> succeedLeader(Optional<MasterRecord> leader) {
     var fileService = new FileServiceClient(context, /* isMetadata= */ true);
-    long termNumber = leader.map(MasterRecord::getTerm).orElse(0L) + 1;
+    long recordedTerm = leader.map(MasterRecord::getTerm).orElse(0L);
     return awaitFailure(leader, fileService)
-        .thenCompose(probes -> claimTerm(termNumber, fileService, probes))
+        .thenCompose(
+            probes ->
+                claimTerm(
+                    Math.max(recordedTerm, follower.getFollowedTerm()) + 1, fileService, probes))
         .whenComplete((_, _) -> fileService.close());
   }
 

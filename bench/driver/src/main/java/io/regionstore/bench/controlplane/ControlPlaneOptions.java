@@ -10,8 +10,7 @@ public final class ControlPlaneOptions {
       names = "--processes",
       paramLabel = "N",
       converter = ParsingConverter.ToCount.class,
-      description =
-          "Light servers, each with a port and 4 shards. Default: 500.")
+      description = "Light servers, each with a port and 4 shards. Default: 500.")
   int processCount = 500;
 
   @Option(

@@ -47,9 +47,9 @@ import java.util.stream.IntStream;
 import org.HdrHistogram.Recorder;
 
 /**
- * What the master and the coordinators see of one region server process: its port, its
- * responses to heartbeats and the calls of its shards. Only {@link #invoke} and {@link #close} may
- * be called outside its event loop.
+ * What the master and the coordinators see of one region server process: its port, its responses to
+ * heartbeats and the calls of its shards. Only {@link #invoke} and {@link #close} may be called
+ * outside its event loop.
  */
 final class LightServer implements AutoCloseable {
   static final int SHARD_COUNT = 4;
@@ -97,7 +97,11 @@ final class LightServer implements AutoCloseable {
                 new Settings(Map.of()),
                 runtime.getEnvironment(),
                 runtime.getTransport(),
-                new ZooKeeperStore(runtime.getEnvironment(), runtime.getTransport(), () -> coordinators, ZooKeeperStore.CALL_TIMEOUT)));
+                new ZooKeeperStore(
+                    runtime.getEnvironment(),
+                    runtime.getTransport(),
+                    () -> coordinators,
+                    ZooKeeperStore.CALL_TIMEOUT)));
     master = new MasterConnection(context);
     catalog = new Catalog(context.coordinationStore());
     startNanos = getLoop().getMonotonicNanos();

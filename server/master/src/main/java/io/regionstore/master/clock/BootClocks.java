@@ -51,6 +51,14 @@ final class BootClocks {
         .toList();
   }
 
+  boolean hasReadMostOf(List<BootClockSample> storedSamples) {
+    return 2
+            * storedSamples.stream()
+                .filter(it -> samplesByClockId.containsKey(it.getClockId()))
+                .count()
+        > storedSamples.size();
+  }
+
   static List<BootClockSample> advanceSamples(List<BootClockSample> samples, long elapsedMicros) {
     return samples.stream()
         .map(

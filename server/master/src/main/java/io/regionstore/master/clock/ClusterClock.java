@@ -42,6 +42,8 @@ public final class ClusterClock {
   /** How long a new term waits for a majority before it serves with a time that may be behind. */
   private static final Duration MAJORITY_TIMEOUT = Duration.ofSeconds(3);
 
+  private static final Duration EARLY_VOTE_INTERVAL = Duration.ofMillis(15);
+  private static final int EARLY_VOTE_COUNT = 6;
   private static final Duration WARNING_INTERVAL = Duration.ofSeconds(30);
   private static final long MAX_SYNCHRONIZED_LAG_MICROS = 1_000_000;
   private static final long STORE_INTERVAL_MICROS = 5_000_000;
@@ -282,6 +284,7 @@ public final class ClusterClock {
   }
 
   private void startVoting() {
+    term.schedule(EARLY_VOTE_INTERVAL, () -> voteEarly(EARLY_VOTE_COUNT));
     term.runPeriodically(term.getSetting(MasterSettings.HEARTBEAT_INTERVAL), this::runVote);
     term.schedule(
         MAJORITY_TIMEOUT,
@@ -289,6 +292,20 @@ public final class ClusterClock {
           hasMajorityTimedOut = true;
           term.runPeriodically(WARNING_INTERVAL, this::logMissingMajority);
         });
+  }
+
+  /**
+   * The first vote waits for every voter, and one may have failed with the predecessor. Most boot
+   * clocks suffice to prove the downtime.
+   */
+  private void voteEarly(int remainingCount) {
+    if (!isAvailable() && remainingCount > 0) {
+      if (state == State.AWAITING_MAJORITY
+          && voters.getBootClocks().hasReadMostOf(initialState.getBootClocksList())) {
+        updateOffset();
+      }
+      term.schedule(EARLY_VOTE_INTERVAL, () -> voteEarly(remainingCount - 1));
+    }
   }
 
   private void runVote() {

@@ -140,8 +140,18 @@ public final class ServerMonitor {
             session -> {
               // The process may be a new one, without a connection for probes.
               detector.probePeer(session.getProcessAddress());
+              term.schedule(Duration.ZERO, () -> checkPredecessor(session));
               return RegisterResponse.newBuilder().setServerId(session.getId()).build();
             });
+  }
+
+  /** After a restart, a heartbeat shows that the shard's earlier incarnation has ended. */
+  private void checkPredecessor(ServerSession successor) {
+    if (!successor.isDead()
+        && registry.getProcess(successor).shards.stream()
+            .anyMatch(it -> it.address.equals(successor.address) && registry.mayBeServing(it))) {
+      term.runInBackground(heartbeats.fetchReports(registry.getProcess(successor)), "heartbeat");
+    }
   }
 
   public @Nullable ServerSession findSession(long serverId) {

@@ -13,6 +13,8 @@ import io.regionstore.protocol.PrefetchRegionsRequest;
 import io.regionstore.protocol.PrepareTakeoverRequest;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.SetFollowersRequest;
+import io.regionstore.rpc.Address;
+import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.HashMap;
@@ -77,6 +79,21 @@ final class Followers {
         ring.listSuccessors(owner, QUERIED_SERVER_COUNT).stream()
             .map(follower -> prepareFollower(follower.getServerId(), serverId))
             .toList());
+  }
+
+  /** Has the followers of {@code owner} build their memtables before a term has sessions. */
+  static void requestPreparation(Transport transport, FollowerRing ring, ServerRecord owner) {
+    for (ServerRecord follower : ring.listSuccessors(owner, QUERIED_SERVER_COUNT)) {
+      var _ =
+          transport.call(
+              Address.parse(follower.getAddress()).withShardIndex(follower.getShardIndex()),
+              ClusterMethods.PREPARE_TAKEOVER,
+              PrepareTakeoverRequest.newBuilder()
+                  .setServerId(follower.getServerId())
+                  .setLogId(owner.getServerId())
+                  .build(),
+              CALL_TIMEOUT);
+    }
   }
 
   private CompletableFuture<Candidate> prepareFollower(long followerId, long logId) {

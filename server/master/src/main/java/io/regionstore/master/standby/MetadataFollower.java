@@ -10,6 +10,7 @@ import io.regionstore.master.store.FollowResponse;
 import io.regionstore.master.store.MetadataEdit;
 import io.regionstore.master.store.MetadataEntries;
 import io.regionstore.master.store.MetadataState;
+import io.regionstore.master.term.MasterTerm;
 import io.regionstore.protocol.MasterRecord;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.rpc.Address;
@@ -43,6 +44,7 @@ public final class MetadataFollower {
   private final EventLoop loop;
   private Copy copy = createEmptyCopy();
   private @Nullable Subscription subscription;
+  private long followedTerm;
 
   public MetadataFollower(ProcessContext context) {
     this.context = context;
@@ -52,9 +54,18 @@ public final class MetadataFollower {
   /** Follows {@code leader}. The present copy stays until that master sends its first rows. */
   public void follow(MasterRecord leader) {
     if (subscription == null || !subscription.leader.equals(leader)) {
+      followedTerm = 0;
       subscription = new Subscription(leader);
       subscription.poll();
     }
+  }
+
+  /**
+   * Returns the last term that has responded, which is newer than the followed record after a
+   * restart.
+   */
+  public long getFollowedTerm() {
+    return followedTerm;
   }
 
   public boolean hasReplica() {
@@ -69,6 +80,7 @@ public final class MetadataFollower {
   }
 
   public void stop() {
+    followedTerm = 0;
     subscription = null;
     copy = createEmptyCopy();
   }
@@ -120,6 +132,7 @@ public final class MetadataFollower {
 
     private CompletableFuture<Void> applyResponse(FollowResponse response) {
       if (isCurrent() && !request.hasPosition()) {
+        followedTerm = response.getNextPosition().getLogId() - MasterTerm.INCARNATION_ID_BASE;
         copy = createEmptyCopy();
       }
       request.setPosition(response.getNextPosition());
@@ -163,7 +176,7 @@ public final class MetadataFollower {
                       "{} has copied {} regions, and follows term {}",
                       context.name(),
                       state.getRegionCount(),
-                      leader.getTerm());
+                      followedTerm);
                 }
               });
     }

@@ -155,6 +155,25 @@ class StandbyTest {
   }
 
   @Test
+  void succeedsALeaderThatClaimedItsTermAfterTheStandbyReadTheRecord() {
+    TestCluster cluster = createCluster(Map.of());
+    String leaderName = cluster.getMasterRecord().getName();
+    SimulatedProcess standby = cluster.getProcess(cluster.getStandbyName());
+    standby.pause();
+    cluster.getProcess(leaderName).kill();
+    cluster.start(leaderName);
+    cluster.simulation.runFor(Duration.ofMillis(500));
+    standby.resume();
+    cluster.simulation.runFor(Duration.ofSeconds(15));
+    long leaderTerm = cluster.getMasterRecord().getTerm();
+
+    cluster.getProcess(leaderName).pause();
+    cluster.simulation.runFor(Duration.ofMillis(400));
+
+    assertThat(cluster.getMasterRecord().getTerm()).isEqualTo(leaderTerm + 1);
+  }
+
+  @Test
   void capturesRowsBetweenTwoWrites() {
     var simulation = new Simulation(1);
     var term = new MasterTerm(simulation.startProcess("master").getContext(), 1);
