@@ -11,11 +11,24 @@ import java.util.List;
  * @param inputs adjacent elements of the region's file list, oldest first
  * @param olderFiles the elements before them, whose cells the inputs may delete or overwrite
  * @param priority comparable across regions; the highest runs first
+ * @param isRequested whether a user has asked for the rewrite
  */
 public record CompactionPlan(
-    List<FileReference> inputs, List<FileReference> olderFiles, double priority) {
+    List<FileReference> inputs,
+    List<FileReference> olderFiles,
+    double priority,
+    boolean isRequested) {
   public static final double DEFERRABLE_PRIORITY = 0;
   public static final double MAX_DEFERRABLE_MERGE_PRIORITY = 0.05;
+
+  public CompactionPlan(
+      List<FileReference> inputs, List<FileReference> olderFiles, double priority) {
+    this(inputs, olderFiles, priority, /* isRequested= */ false);
+  }
+
+  CompactionPlan markRequested() {
+    return new CompactionPlan(inputs, olderFiles, priority, /* isRequested= */ true);
+  }
 
   /** Returns a plan for the elements of {@code files} in [startIndex, endIndex). */
   public static CompactionPlan createPlan(

@@ -45,6 +45,7 @@ import io.regionstore.storage.row.RetentionVersions;
 import io.regionstore.storage.row.RowSizeLimit;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,7 +82,7 @@ public final class LsmStorageEngine implements StorageEngine {
   private final long maxCachedOutputBytes;
   private final FileSizePolicy fileSizePolicy;
   private final BooleanSupplier allowsColumnarBlocks;
-  private final boolean allowsColumnarFlushes;
+  private final boolean isColumnarUnderLoad;
 
   /** File bytes per memtable row byte in each table's last flush, by table id. */
   private final Map<Long, Double> storedBytesRatios = new HashMap<>();
@@ -107,7 +108,7 @@ public final class LsmStorageEngine implements StorageEngine {
     boolean isColumnarConfigured = settings.get(StorageSettings.COLUMNAR_BLOCKS);
     allowsColumnarBlocks =
         () -> isColumnarConfigured && isFeatureEnabled.test(Feature.COLUMNAR_BLOCKS);
-    allowsColumnarFlushes = settings.get(StorageSettings.COLUMNAR_FLUSHES);
+    isColumnarUnderLoad = settings.get(StorageSettings.COLUMNAR_UNDER_LOAD);
     this.largeRows = largeRows;
     fileSizePolicy = new FileSizePolicy(settings.get(StorageSettings.MAX_FILE_SIZE), maxFileCount);
     long blockBytes = settings.get(StorageSettings.BLOCK_SIZE);
@@ -242,7 +243,7 @@ public final class LsmStorageEngine implements StorageEngine {
                 jobResources.blockBytes(),
                 (long) expectedFileBytes,
                 isSpill ? Long.MAX_VALUE : fileSizePolicy.selectMaxFileBytes(regionBytes),
-                allowsColumnarFlushes && !isSpill && allowsColumnarBlocks.getAsBoolean()),
+                !throttle.isUnlimited() && selectsColumnarBlocks(/* isLongLived= */ false)),
             inputs,
             times.readMicros(),
             getMinOperationTimeNanos(times));
@@ -302,8 +303,13 @@ public final class LsmStorageEngine implements StorageEngine {
       TableSchema schema,
       StorageTimes times,
       GrowthRestriction restriction) {
-    return createPolicy(files, schema, times)
-        .planCompaction(files, isMostlyLive, isBusy(), restriction);
+    CompactionPolicy policy = createPolicy(files, schema, times);
+    return Stream.concat(
+            policy.planCompaction(files, isMostlyLive, isBusy(), restriction).stream(),
+            allowsColumnarBlocks.getAsBoolean()
+                ? policy.planColumnarConversion(files, isBusy()).stream()
+                : Stream.empty())
+        .max(Comparator.comparingDouble(CompactionPlan::priority));
   }
 
   @Override
@@ -320,7 +326,8 @@ public final class LsmStorageEngine implements StorageEngine {
       List<FileReference> files, Set<Long> pendingFileIds, TableSchema schema, StorageTimes times) {
     CompactionPolicy policy = createPolicy(files, schema, times);
     return new ReclaimPolicy(policy.retention(), policy.minOperationTimeNanos())
-        .planRequestedRewrite(files, pendingFileIds);
+        .planRequestedRewrite(files, pendingFileIds)
+        .map(CompactionPlan::markRequested);
   }
 
   @Override
@@ -386,7 +393,7 @@ public final class LsmStorageEngine implements StorageEngine {
                   FileHistory.ofMerge(files, times.readMicros()));
           var job =
               new MergeJob(
-                  selectResources((LsmRegionStore) store, plan, schema),
+                  selectResources((LsmRegionStore) store, plan, schema, times),
                   input,
                   discardedOperationTimeNanos);
           return ((LsmRegionStore) store)
@@ -453,7 +460,11 @@ public final class LsmStorageEngine implements StorageEngine {
 
   /** A small output replaces its inputs in the cache. A large one would evict everything else. */
   private MergeJob.Resources selectResources(
-      LsmRegionStore store, CompactionPlan plan, TableSchema schema) {
+      LsmRegionStore store, CompactionPlan plan, TableSchema schema, StorageTimes times) {
+    CompactionPolicy policy = createPolicy(plan.inputs(), schema, times);
+    boolean isLongLived =
+        plan.isRequested()
+            || plan.inputs().stream().anyMatch(file -> policy.isLongLived(file, isBusy()));
     long inputBytes = plan.getInputBytes();
     return jobResources.withOutput(
         jobResources.fileAccess(),
@@ -464,7 +475,12 @@ public final class LsmStorageEngine implements StorageEngine {
             * (schema.getSeriesPrefixLength() > 0 ? MERGED_SERIES_BLOCK_FACTOR : 1),
         inputBytes,
         selectMaxFileBytes(store.listFiles()),
-        allowsColumnarBlocks.getAsBoolean());
+        selectsColumnarBlocks(isLongLived));
+  }
+
+  /** A busy server soon rewrites its new files, and the row format takes less CPU time. */
+  private boolean selectsColumnarBlocks(boolean isLongLived) {
+    return allowsColumnarBlocks.getAsBoolean() && (isLongLived || isColumnarUnderLoad || !isBusy());
   }
 
   private CompactionPolicy createPolicy(

@@ -44,11 +44,15 @@ public final class StorageSettings {
           "true",
           "Whether new files store similar rows by column where that saves an eighth of their size. Such files are read with either value.");
 
-  public static final Setting<Boolean> COLUMNAR_FLUSHES =
+  /**
+   * Makes the fleet's new files 35 to 40% smaller. It is off because it costs about 1 µs of CPU
+   * time a row. Turn it on where disks limit the rate. See journal/columnar-blocks.md.
+   */
+  public static final Setting<Boolean> COLUMNAR_UNDER_LOAD =
       Setting.ofBoolean(
-          "storage.columnar-flushes",
+          "storage.columnar-under-load",
           "false",
-          "Whether flushes write columnar blocks too, and not only compactions.");
+          "Whether a server that flushes over 1 MiB a second writes columnar blocks in short-lived files too. That writes fewer bytes, and takes more CPU time.");
 
   public static final Setting<Long> MAX_FILE_SIZE =
       Setting.ofSize(
@@ -90,7 +94,7 @@ public final class StorageSettings {
           BLOCK_CACHE_GROWTH,
           BLOCK_SIZE,
           COLUMNAR_BLOCKS,
-          COLUMNAR_FLUSHES,
+          COLUMNAR_UNDER_LOAD,
           MAX_FILE_SIZE,
           COMPACTION_RATE,
           MAX_ROW_SIZE,

@@ -120,13 +120,38 @@ final class ColumnarFileTest {
   }
 
   @Test
-  void keepsTheRowFormatUntilTheFeatureIsEnabled() {
+  void convertsAnIdleFileOnceAfterTheFeatureIsEnabled() {
     fixture.areFeaturesEnabled = false;
-    writeAndCompact(region, RowShape.FLEET.generateRows(1, 300));
+    writeAndCompact(region, RowShape.FLEET.generateRows(1, 2000));
+    fixture.nowMicros += 301_000_000;
+    region.drainCompactions();
     assertThat(getFormatVersion()).isEqualTo(2);
 
     fixture.areFeaturesEnabled = true;
+    region.drainCompactions();
+    assertThat(region.files.getFirst().getMergeCount()).isEqualTo(2);
+    assertThat(getFormatVersion()).isEqualTo(3);
+  }
+
+  @Test
+  void encodesOnlyLongLivedFilesWhileBusy() {
+    fixture.areFeaturesEnabled = false;
+    writeAndFlush(region, RowShape.FLEET.generateRows(1, 2000));
+    var otherRegion = new TestRegion(fixture, KeyRange.ALL);
+    List<Row> otherRows = RowShape.RANDOM_BYTES.generateRows(1, 20_000);
+    for (int count = 0; count < 20 && !fixture.engine.isBusy(); count++) {
+      writeAndFlush(otherRegion, otherRows);
+    }
+    fixture.areFeaturesEnabled = true;
+
     region.compactFiles(0, 1);
+    fixture.nowMicros += 301_000_000;
+    region.drainCompactions();
+    assertThat(getFormatVersion()).isEqualTo(2);
+
+    fixture.nowMicros += 3_600_000_000L;
+    assertThat(fixture.engine.isBusy()).isTrue();
+    region.drainCompactions();
     assertThat(getFormatVersion()).isEqualTo(3);
   }
 

@@ -26,6 +26,7 @@ final class ColumnDecoder extends LiteralNode {
   private final TokenDecoder[] tokens;
   private final LengthPrefix valueLength = new LengthPrefix();
   private long[] selectedOffsets = NO_OFFSETS;
+  private @Nullable ValueBatch batch;
   private boolean isIncluded;
   private boolean includesValues;
 
@@ -72,6 +73,7 @@ final class ColumnDecoder extends LiteralNode {
     for (TokenDecoder token : tokens) {
       token.loadSelectedFields();
     }
+    batch = ValueBatch.createIfFaster(tokens, endIndex - startIndex);
   }
 
   /** Writes the mutation of the current visit, if it is included, and returns its end offset. */
@@ -95,10 +97,13 @@ final class ColumnDecoder extends LiteralNode {
   }
 
   private int writeValue(byte[] target, int offset) {
+    if (batch != null) {
+      return batch.copyNextValue(target, offset);
+    }
     int position = offset;
     for (int index = tokens[0].takeSuccessor(); index != 0; ) {
       TokenDecoder token = tokens[index];
-      position = token.writeToken(target, position);
+      position = token.writeToken(target, position, token.getSelectedIndex());
       index = token.takeSuccessor();
     }
     return position;

@@ -176,6 +176,41 @@ final class DecimalField {
     return position + 1 + fractionDigits;
   }
 
+  /**
+   * Prints {@code count} numbers from {@code startIndex} on, each at its element of {@code
+   * offsets}, which it advances. Numbers that exactly fill the format need no digit counts.
+   */
+  static void printFields(
+      byte[] target,
+      int[] offsets,
+      int count,
+      long[] numbers,
+      int startIndex,
+      int format,
+      int parameter) {
+    int integerDigits = getIntegerDigits(format);
+    int digitCount = integerDigits + parameter;
+    boolean isFixed = format == createFormat(integerDigits, parameter) && digitCount <= Long.BYTES;
+    long fixedLimit = isFixed ? POWERS_OF_TEN[digitCount] : 0;
+    int fixedLength = digitCount + Integer.signum(parameter);
+    for (int index = 0; index < count; index++) {
+      long number = numbers[startIndex + index];
+      int offset = offsets[index];
+      if (Long.compareUnsigned(number, fixedLimit) >= 0) {
+        offsets[index] = printField(target, offset, number, format, parameter);
+        continue;
+      }
+      long text = spreadDigits((int) number) | ASCII_ZEROS;
+      Bytes.setLong(target, offset, text << (Byte.SIZE * (Long.BYTES - digitCount)));
+      if (parameter > 0) {
+        target[offset + integerDigits] = '.';
+        Bytes.setLong(
+            target, offset + integerDigits + 1, text << (Byte.SIZE * (Long.BYTES - parameter)));
+      }
+      offsets[index] = offset + fixedLength;
+    }
+  }
+
   private static int printLongNumber(
       byte[] target, int offset, long magnitude, int format, int scale) {
     long integerPart = magnitude / POWERS_OF_TEN[scale];

@@ -56,6 +56,11 @@ class PathNode {
     }
   }
 
+  /** Returns whether every path visits this node once, and continues at the next. */
+  final boolean isSequential() {
+    return isSequential;
+  }
+
   final int getVisitCount() {
     return visitCount;
   }

@@ -16,6 +16,9 @@ final class TokenDecoder extends LiteralNode {
   private static final IntegerSequence ZEROS = new IntegerSequence.Constant(0);
   private static final long[] NO_NUMBERS = {};
 
+  /** The length of 18 digits with a sign and a decimal point. */
+  private static final int MAX_NUMBER_BYTES = 20;
+
   private final int type;
   private final int parameter;
   private final IntegerSequence formats;
@@ -57,17 +60,44 @@ final class TokenDecoder extends LiteralNode {
     }
   }
 
-  /** Writes the literal and the field of the current visit, and returns their end offset. */
-  int writeToken(byte[] target, int offset) {
+  /** Returns whether {@link #getMaxLength} applies. */
+  boolean hasBoundedLength() {
+    return type < FieldType.BYTES;
+  }
+
+  int getMaxLength() {
+    return getLiteralLength() + MAX_NUMBER_BYTES;
+  }
+
+  /**
+   * Writes {@code count} selected visits from {@code startIndex} on, each at its element of {@code
+   * offsets}, which it advances.
+   */
+  void writeTokens(byte[] target, int[] offsets, int startIndex, int count) {
+    if (type == FieldType.DECIMAL && selectedFormats == null) {
+      for (int index = 0; index < count; index++) {
+        offsets[index] = writeLiteral(target, offsets[index]);
+      }
+      DecimalField.printFields(
+          target, offsets, count, selectedNumbers, startIndex, constantFormat, parameter);
+      return;
+    }
+    for (int index = 0; index < count; index++) {
+      offsets[index] = writeToken(target, offsets[index], startIndex + index);
+    }
+  }
+
+  /** Writes the literal and the field of a selected visit, and returns their end offset. */
+  int writeToken(byte[] target, int offset, int selectedIndex) {
     int position = writeLiteral(target, offset);
     if (type == FieldType.NONE) {
       return position;
     }
-    long number = selectedNumbers[getSelectedIndex()];
+    long number = selectedNumbers[selectedIndex];
     return switch (type) {
       case FieldType.DECIMAL -> {
         int format =
-            selectedFormats == null ? constantFormat : (int) selectedFormats[getSelectedIndex()];
+            selectedFormats == null ? constantFormat : (int) selectedFormats[selectedIndex];
         yield DecimalField.printField(target, position, number, format, parameter);
       }
       case FieldType.LOWERCASE_HEX, FieldType.UPPERCASE_HEX ->

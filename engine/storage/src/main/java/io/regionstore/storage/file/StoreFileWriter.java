@@ -122,6 +122,10 @@ public final class StoreFileWriter {
     return statistics.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            statistics.buildReference(startOffset, buffer.getFileSizeBytes() - startOffset));
+            statistics
+                .buildReference(startOffset, buffer.getFileSizeBytes() - startOffset)
+                .toBuilder()
+                .setAllowsColumnarBlocks(columnarRows != null)
+                .build());
   }
 }

@@ -4,6 +4,7 @@ import static io.regionstore.protocol.FileReferences.isShared;
 import static io.regionstore.protocol.FileReferences.sumSizes;
 import static io.regionstore.storage.CompactionPlan.createPlan;
 
+import io.regionstore.protocol.FamilyTimeRange;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.storage.CompactionPlan;
@@ -30,7 +31,17 @@ public record CompactionPolicy(
   private static final double MERGE_PRIORITY = 0.5;
   private static final double DEAD_BYTES_PRIORITY = 0.2;
   private static final double UNPACK_PRIORITY = 0.1;
+  private static final double CONVERSION_PRIORITY = 0.06;
   private static final int MAX_MERGE_WIDTH = 32;
+
+  /** An ordinary merge is likely to rewrite a newer file. */
+  private static final long LONG_LIVED_AGE_MICROS = 300_000_000;
+
+  private static final long BUSY_LONG_LIVED_AGE_MICROS = 3_600_000_000L;
+  private static final long MIN_CONVERSION_BYTES = 128 << 10;
+
+  /** Shorter rows can gain an eighth from their keys and timestamps alone. */
+  private static final long MIN_INCOMPRESSIBLE_ROW_BYTES = 256;
 
   private static final long MAX_PACKED_AGE_MICROS = 60_000_000;
 
@@ -108,6 +119,46 @@ public record CompactionPolicy(
         overdueFiles,
         new TimeWindows(files, retention, maxFileBytes),
         ReclaimPolicy.RECLAIM_PRIORITY);
+  }
+
+  /** Rewrites old files whose writer could not use columnar blocks. */
+  public Optional<CompactionPlan> planColumnarConversion(
+      List<FileReference> files, boolean isBusy) {
+    List<FileReference> dueFiles =
+        files.stream()
+            .filter(
+                file ->
+                    !file.getAllowsColumnarBlocks()
+                        && file.getSizeEstimateBytes() >= MIN_CONVERSION_BYTES
+                        && isLongLived(file, isBusy)
+                        && !isIncompressible(file))
+            .toList();
+    return dueFiles.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            planRewriteAround(
+                files,
+                dueFiles,
+                new TimeWindows(files, retention, maxFileBytes),
+                CONVERSION_PRIORITY));
+  }
+
+  /** Returns whether {@code file} is old enough to repay the CPU time of columnar blocks. */
+  public boolean isLongLived(FileReference file, boolean isBusy) {
+    long minAgeMicros =
+        Math.min(
+            isBusy ? BUSY_LONG_LIVED_AGE_MICROS : LONG_LIVED_AGE_MICROS,
+            TimeWindows.getMaxSpanMicros(retention));
+    long lastFlushMicros = file.getFirstFlushMicros() + file.getFlushSpanMicros();
+    return Math.abs(retention.nowMicros() - lastFlushMicros) > minAgeMicros;
+  }
+
+  /** Returns whether {@code file} has long rows that no codec has reduced. */
+  private static boolean isIncompressible(FileReference file) {
+    long cellBytes =
+        file.getFamilyTimeRangesList().stream().mapToLong(FamilyTimeRange::getCellBytes).sum();
+    return cellBytes > MIN_INCOMPRESSIBLE_ROW_BYTES * file.getRowCount()
+        && file.getFileSizeBytes() >= cellBytes;
   }
 
   /** Plans a merge among the {@code runs} of one window. A closed window becomes one run. */

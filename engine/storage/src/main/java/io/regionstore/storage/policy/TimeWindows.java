@@ -46,6 +46,14 @@ final class TimeWindows {
             && (isSeriesTable || (hasMinSpan(files) && !hasRepeatedKeys()));
   }
 
+  /** Returns the longest time that a window spans, which is unlimited without an age limit. */
+  static long getMaxSpanMicros(Retention retention) {
+    long ageLimitMicros = retention.getTableMaxAgeMicros();
+    return ageLimitMicros == Retention.NO_AGE_LIMIT
+        ? Long.MAX_VALUE
+        : ageLimitMicros / MIN_WINDOW_COUNT;
+  }
+
   boolean isEnabled() {
     return isEnabled;
   }
