@@ -140,6 +140,7 @@ class ConsoleTest {
     openConsole(serveConsole(source));
 
     waitForText("#summary", "4 not served", "3 under-replicated", "4.0 MiB", "4 references");
+    waitForText("#summary", "3.1 MiB", "4 erasure-coded", "41 days");
     waitForText("#health", "Unavailable", "no server serves: 4");
     assertThat(countElements("#map .unserved")).isEqualTo(4);
   }
