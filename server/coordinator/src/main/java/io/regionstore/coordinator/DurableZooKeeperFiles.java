@@ -40,6 +40,9 @@ final class DurableZooKeeperFiles extends FileTxnSnapLog {
   private static final Duration LOG_POLL_INTERVAL = Duration.ofMillis(5);
   private static final int MAX_LOG_POLL_COUNT = 400;
 
+  /** ZooKeeper reads the newest log file from its start before each election. */
+  static final int RECORDS_PER_LOG_FILE = 4096;
+
   private final ZooKeeperDirectory directory;
   private final DiskMonitor monitor;
   private final CompletableFuture<Exception> firstFailure = new CompletableFuture<>();
@@ -56,6 +59,7 @@ final class DurableZooKeeperFiles extends FileTxnSnapLog {
   private boolean isLogClosed = true;
 
   private boolean hasUnsyncedLogName;
+  private int logFileRecordCount;
   private volatile boolean hasUnsyncedRecord;
 
   DurableZooKeeperFiles(File directory, DiskMonitor monitor) throws IOException {
@@ -162,13 +166,20 @@ final class DurableZooKeeperFiles extends FileTxnSnapLog {
           hasUnsyncedRecord = true;
           hasUnsyncedLogName |= isLogClosed;
           isLogClosed = false;
+          logFileRecordCount++;
         });
     return true;
   }
 
   @Override
   public void commit() throws IOException {
-    runLogOperation(Operation.SYNC, this::syncLog);
+    synchronized (logLock) {
+      if (logFileRecordCount >= RECORDS_PER_LOG_FILE) {
+        rollLog();
+      } else {
+        runLogOperation(Operation.SYNC, this::syncLog);
+      }
+    }
   }
 
   /** Syncs the old file first, so that only the newest one can have a torn tail. */
@@ -180,6 +191,7 @@ final class DurableZooKeeperFiles extends FileTxnSnapLog {
           syncLog();
           super.rollLog();
           isLogClosed = true;
+          logFileRecordCount = 0;
         });
   }
 

@@ -58,10 +58,11 @@ final class EmbeddedZooKeeper {
           // (ZOOKEEPER-2846).
           entry("zookeeper.snapshotSizeFactor", "-1"),
           entry("zookeeper.admin.enableServer", "false"),
-          entry("zookeeper.preAllocSize", "8192"), // KiB
+          entry("zookeeper.preAllocSize", "1024"), // KiB
           entry("zookeeper.cnxTimeout", "1000"),
           // A member discards the votes that arrive before it has noticed the loss of the leader.
           entry("zookeeper.fastleader.minNotificationInterval", "20"),
+          // Each vote restarts the receiver's final wait of 200 ms, so this must exceed that.
           entry("zookeeper.fastleader.maxNotificationInterval", "400"),
           entry("zookeeper.leader.maxTimeToWaitForEpoch", "200"),
           // A follower makes five attempts, of which the first can precede the leader's bind.

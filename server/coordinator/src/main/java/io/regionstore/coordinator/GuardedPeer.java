@@ -66,7 +66,6 @@ final class GuardedPeer extends QuorumPeer {
   private volatile long servingEpoch = -1;
 
   private volatile long servingStartNanos;
-  private volatile boolean hasServed;
   private volatile boolean hasResigned;
   private volatile Runnable servingListener = () -> {};
   private volatile @Nullable LeaderServer leaderServer;
@@ -305,7 +304,7 @@ final class GuardedPeer extends QuorumPeer {
   /** A leader calls {@code getEpochToPropose} for each follower, before it sends it anything. */
   @Override
   protected Leader makeLeader(FileTxnSnapLog log) throws IOException, X509Exception {
-    var server = new LeaderServer(this, database, /* isSnapshotRequired= */ !hasServed);
+    var server = new LeaderServer(this, database);
     leaderServer = server;
     return new Leader(this, server) {
       // The handler's thread calls this before its first read, and ends at an exception.
@@ -385,7 +384,6 @@ final class GuardedPeer extends QuorumPeer {
       return;
     }
     isFailover = true;
-    hasServed = true;
     servingStartNanos = System.nanoTime();
     servingEpoch = findAcceptedEpoch();
     super.setZabState(state);

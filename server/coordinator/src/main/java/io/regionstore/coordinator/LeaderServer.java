@@ -27,7 +27,6 @@ final class LeaderServer extends LeaderZooKeeperServer {
   private static final long LOCAL_SESSION_ID = 0;
 
   private final GuardedPeer peer;
-  private final boolean isSnapshotRequired;
 
   private volatile long epoch;
 
@@ -37,11 +36,9 @@ final class LeaderServer extends LeaderZooKeeperServer {
   private int lastRequestId;
   private volatile boolean isClosed;
 
-  LeaderServer(GuardedPeer peer, VerifiedDatabase database, boolean isSnapshotRequired)
-      throws IOException {
+  LeaderServer(GuardedPeer peer, VerifiedDatabase database) throws IOException {
     super(peer.getFiles(), peer, database);
     this.peer = peer;
-    this.isSnapshotRequired = isSnapshotRequired;
   }
 
   GuardedPeer getPeer() {
@@ -116,7 +113,7 @@ final class LeaderServer extends LeaderZooKeeperServer {
    */
   @Override
   public void loadData() throws IOException, InterruptedException {
-    if (isSnapshotRequired || !getZKDatabase().isInitialized()) {
+    if (!getZKDatabase().isInitialized()) {
       super.loadData();
     } else {
       peer.getFiles().runUnlessFailed(peer.getTree()::finishReplay);

@@ -68,7 +68,7 @@ final class LeaderStore implements CoordinationStore, ReadBarrier.Quorum {
     this.environment = environment;
     this.ensemble = ensemble;
     this.server = server;
-    barrier = new ReadBarrier(this, ensemble.getQuorumPeerCount());
+    barrier = new ReadBarrier(environment.getEventLoop(), this, ensemble.getQuorumPeerCount());
     this.transport = transport;
   }
 

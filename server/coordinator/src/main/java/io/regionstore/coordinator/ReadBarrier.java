@@ -5,6 +5,7 @@ import io.regionstore.runtime.Futures;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,13 +29,15 @@ final class ReadBarrier {
     CompletableFuture<Void> commitEmptyTransaction();
   }
 
+  private final Executor loop;
   private final Quorum quorum;
   private final int requiredMatchCount;
   private @Nullable CompletableFuture<Void> nextRound;
   private boolean isRoundRunning;
 
   /** {@code requiredMatchCount} followers form a majority with the leader. */
-  ReadBarrier(Quorum quorum, int requiredMatchCount) {
+  ReadBarrier(Executor loop, Quorum quorum, int requiredMatchCount) {
+    this.loop = loop;
     this.quorum = quorum;
     this.requiredMatchCount = requiredMatchCount;
   }
@@ -43,10 +46,10 @@ final class ReadBarrier {
   CompletableFuture<Void> awaitRound() {
     if (nextRound == null) {
       nextRound = new CompletableFuture<>();
+      // The reads of one turn of the loop share a round.
+      loop.execute(this::startNextRound);
     }
-    CompletableFuture<Void> result = nextRound;
-    startNextRound();
-    return result;
+    return nextRound;
   }
 
   private void startNextRound() {

@@ -8,8 +8,10 @@ import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +39,31 @@ class LeaderChangeTest extends EnsembleFixture {
   @Test
   void failsNoWriteAtPlannedStopOfLeader() {
     assertNoWriteFails(() -> ensemble.stopMembers(leaderIndex));
+  }
+
+  @Test
+  void keepsRecordsOfSeveralLogFilesThroughElectionAndRestart() {
+    List<String> paths =
+        IntStream.range(0, DurableZooKeeperFiles.RECORDS_PER_LOG_FILE)
+            .mapToObj(index -> "/counter/" + index)
+            .toList();
+    ensemble.callUntilDefinite(
+        store ->
+            Futures.awaitAll(paths.stream().map(path -> store.create(path, new byte[1])).toList()));
+
+    ensemble.stopMembers(leaderIndex);
+    createRecord("/later");
+    ensemble.stopMembers((leaderIndex + 1) % 3, (leaderIndex + 2) % 3);
+    assertThat(
+            getZooKeeperDirectory((leaderIndex + 1) % 3)
+                .toFile()
+                .list((_, name) -> name.startsWith("log.")))
+        .hasSizeGreaterThan(1);
+    ensemble.startMembers(0, 1, 2);
+
+    assertRecovered("/later");
+    List<String> names = ensemble.callUntilDefinite(store -> store.listChildren("/counter"));
+    assertThat(names).hasSameSizeAs(paths);
   }
 
   @Test

@@ -21,11 +21,12 @@ class ReadBarrierTest implements ReadBarrier.Quorum {
   private final List<Integer> followerIndexes = new ArrayList<>(List.of(1, 2, 3, 4));
   private final List<CompletableFuture<QuorumView>> calls = new ArrayList<>();
   private final List<CompletableFuture<Void>> commits = new ArrayList<>();
-  private final ReadBarrier barrier = new ReadBarrier(this, 2);
+  private final List<Runnable> loopTasks = new ArrayList<>();
+  private final ReadBarrier barrier = new ReadBarrier(loopTasks::add, this, 2);
 
   @Test
   void completesWithMajorityAndWithoutTransaction() {
-    CompletableFuture<Void> round = barrier.awaitRound();
+    CompletableFuture<Void> round = requestRound();
     calls.get(0).complete(OWN_VIEW);
     assertThat(round).isNotDone();
 
@@ -37,8 +38,8 @@ class ReadBarrierTest implements ReadBarrier.Quorum {
 
   @Test
   void usesNoRoundThatStartedBeforeRead() {
-    var _ = barrier.awaitRound();
-    CompletableFuture<Void> laterRound = barrier.awaitRound();
+    var _ = requestRound();
+    CompletableFuture<Void> laterRound = requestRound();
 
     List.copyOf(calls).forEach(call -> call.complete(OWN_VIEW));
     assertThat(laterRound).isNotDone();
@@ -50,7 +51,7 @@ class ReadBarrierTest implements ReadBarrier.Quorum {
   @ParameterizedTest
   @MethodSource("listOtherViews")
   void requiresTransactionOfDeposedOrDivergedLeader(QuorumView view) {
-    CompletableFuture<Void> round = barrier.awaitRound();
+    CompletableFuture<Void> round = requestRound();
 
     calls.getFirst().complete(OWN_VIEW);
     calls.forEach(call -> call.complete(view));
@@ -65,7 +66,7 @@ class ReadBarrierTest implements ReadBarrier.Quorum {
 
   @Test
   void countsNoDisconnectedFollower() {
-    CompletableFuture<Void> round = barrier.awaitRound();
+    CompletableFuture<Void> round = requestRound();
 
     followerIndexes.retainAll(List.of(1));
     calls.forEach(call -> call.complete(OWN_VIEW));
@@ -73,6 +74,12 @@ class ReadBarrierTest implements ReadBarrier.Quorum {
     assertThat(round).isNotDone();
     commits.getFirst().complete(null);
     assertThat(round).isCompleted();
+  }
+
+  private CompletableFuture<Void> requestRound() {
+    CompletableFuture<Void> round = barrier.awaitRound();
+    loopTasks.removeLast().run();
+    return round;
   }
 
   static List<QuorumView> listOtherViews() {
