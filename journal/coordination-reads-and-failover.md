@@ -1,5 +1,7 @@
 # Linearizable reads and failover on ZooKeeper
 
+[A later design](coordination-without-sessions.md) replaced the sessions, and the transaction before each read.
+
 ## Reads
 
 The usual recipe is `sync()` and then a read. In ZooKeeper 3.9.6, `Leader.processSync` answers at once
