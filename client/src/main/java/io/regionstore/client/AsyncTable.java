@@ -161,8 +161,22 @@ public interface AsyncTable {
    */
   CompletableFuture<List<ScanPage>> readFirstPages(List<Scan> scans, int maxPageBytes);
 
-  /** Counts the rows of {@code scan} without transferring their cells. */
-  CompletableFuture<Long> countRows(Scan scan);
+  /** Counts the rows of {@code scan} in the region servers. */
+  default CompletableFuture<Long> countRows(Scan scan) {
+    return mapResult(
+        aggregate(scan, Aggregation.of()),
+        groups -> groups.isEmpty() ? 0 : groups.get(0).rowCount());
+  }
+
+  /**
+   * Aggregates, in the region servers, the rows and cells that {@code scan} would return. Each row
+   * counts once, whatever splits or fails, but the rows are not read at one instant. Groups are
+   * ordered by series in scan direction, and then by ascending bucket. No row gives no group.
+   */
+  CompletableFuture<List<AggregateGroup>> aggregate(Scan scan, Aggregation aggregation);
+
+  /** As {@link #aggregate}, for more groups than fit in memory. */
+  AggregateReader newAggregateReader(Scan scan, Aggregation aggregation);
 
   /** Runs an update of one column. Cancelling the result also cancels the update. */
   private <T> CompletableFuture<T> updateCell(

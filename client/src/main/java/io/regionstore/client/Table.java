@@ -147,4 +147,18 @@ public final class Table {
   public long countRows(Scan scan) {
     return caller.awaitRead(() -> table.countRows(scan));
   }
+
+  public List<AggregateGroup> aggregate(Scan scan, Aggregation aggregation) {
+    return caller.awaitRead(() -> table.aggregate(scan, aggregation));
+  }
+
+  /** Passes each group to {@code consumer} on the calling thread, in bounded memory. */
+  public void aggregate(Scan scan, Aggregation aggregation, Consumer<AggregateGroup> consumer) {
+    AggregateReader reader = table.newAggregateReader(scan, aggregation);
+    List<AggregateGroup> groups;
+    do {
+      groups = caller.awaitRead(reader::readNextGroups);
+      groups.forEach(consumer);
+    } while (!groups.isEmpty());
+  }
 }

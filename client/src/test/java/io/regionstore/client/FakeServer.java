@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.regionstore.client.FakeCluster.DeduplicationRecord;
 import io.regionstore.client.FakeCluster.Region;
 import io.regionstore.protocol.AdminMethods;
+import io.regionstore.protocol.AggregatePage;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.CheckAndMutate;
@@ -221,6 +222,13 @@ public final class FakeServer {
           break;
         }
       }
+    }
+    if (request.hasAggregate()) {
+      AggregatePage.Builder count = AggregatePage.newBuilder().setRowCount(rowCount);
+      if (rowCount > 0) {
+        count.addGroupsBuilder().setRowCount(rowCount);
+      }
+      return ScanResponse.newBuilder().setAggregate(count).setResumeKey(resumeKey).build();
     }
     return ScanResponse.newBuilder().setRows(rows.toByteString()).setResumeKey(resumeKey).build();
   }

@@ -3,6 +3,9 @@ package io.regionstore.client.internal;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.regionstore.client.AggregateGroup;
+import io.regionstore.client.AggregateReader;
+import io.regionstore.client.Aggregation;
 import io.regionstore.client.AsyncScanner;
 import io.regionstore.client.AsyncTable;
 import io.regionstore.client.BatchResult;
@@ -26,6 +29,7 @@ import io.regionstore.client.internal.core.MutationSnapshot;
 import io.regionstore.client.internal.routing.ClientContext;
 import io.regionstore.client.internal.routing.SharedLocationCache;
 import io.regionstore.client.internal.routing.TableRouter;
+import io.regionstore.client.internal.scan.AggregateCursor;
 import io.regionstore.client.internal.scan.MultiGet;
 import io.regionstore.client.internal.scan.MultiScan;
 import io.regionstore.client.internal.scan.PageBuffer;
@@ -44,11 +48,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** Takes snapshots of the arguments on the caller's thread, and starts operations on the loop. */
 final class DefaultAsyncTable implements AsyncTable {
@@ -180,7 +182,16 @@ final class DefaultAsyncTable implements AsyncTable {
   @Override
   public CompletableFuture<List<Row>> scanToList(Scan scan) {
     var rows = new ArrayList<Row>();
-    return consumePages(scan, rows::addAll, () -> rows);
+    return submitOperation(
+        0,
+        scope ->
+            new ScanCursor(tableReader, scan, scope)
+                .readPagesWhile(
+                    page -> {
+                      rows.addAll(page);
+                      return true;
+                    })
+                .thenApply(end -> rows));
   }
 
   @Override
@@ -196,12 +207,14 @@ final class DefaultAsyncTable implements AsyncTable {
   }
 
   @Override
-  public CompletableFuture<Long> countRows(Scan scan) {
-    var rowCount = new AtomicLong();
-    return consumePages(
-        scan.withSelection(scan.selection.withKeysOnly()),
-        page -> rowCount.addAndGet(page.size()),
-        rowCount::get);
+  public CompletableFuture<List<AggregateGroup>> aggregate(Scan scan, Aggregation aggregation) {
+    return submitOperation(
+        0, scope -> new AggregateCursor(tableReader, scan, aggregation, scope).collectGroups());
+  }
+
+  @Override
+  public AggregateReader newAggregateReader(Scan scan, Aggregation aggregation) {
+    return new AggregateCursor(tableReader, scan, aggregation, tableScope);
   }
 
   SharedLocationCache getSharedLocations() {
@@ -257,19 +270,5 @@ final class DefaultAsyncTable implements AsyncTable {
                 failure == null ? Futures.completedVoid() : failedFuture(failure), result);
     writer.createWrite(mutation, 0, listener, scope).start();
     return result;
-  }
-
-  private <T> CompletableFuture<T> consumePages(
-      Scan scan, Consumer<List<Row>> consumer, Supplier<T> resultSupplier) {
-    return submitOperation(
-        0,
-        scope ->
-            new ScanCursor(tableReader, scan, scope)
-                .readPagesWhile(
-                    page -> {
-                      consumer.accept(page);
-                      return true;
-                    })
-                .thenApply(end -> resultSupplier.get()));
   }
 }

@@ -2,13 +2,16 @@ package io.regionstore.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.protocol.AggregateRequest;
 import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.PackedMutations;
+import io.regionstore.protocol.PartialGroup;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.ScanRequest;
+import io.regionstore.protocol.ScanResponse;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.TestData.Cell;
@@ -17,6 +20,7 @@ import io.regionstore.storage.TestData.Mutation;
 import io.regionstore.storage.row.RowMerger;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,6 +41,10 @@ final class EngineModelTest {
   private final List<TestRegion> regions = new ArrayList<>();
   private final List<Operation> operations = new ArrayList<>();
   private RandomGenerator random;
+
+  /** Draws the variants of each scan, without changing the operations of a seed. */
+  private RandomGenerator queryRandom;
+
   private RandomWorkload workload;
   private EngineFixture fixture;
   private ModelTable model;
@@ -60,6 +68,7 @@ final class EngineModelTest {
 
   private void runOperations(long seed, boolean writesPlainRows) {
     random = new SplittableRandom(seed);
+    queryRandom = new SplittableRandom(~seed);
     workload = new RandomWorkload(random, writesPlainRows);
     model = new ModelTable(workload.schema);
     maxRowBytes = seed % 3 == 0 ? 400 : Limits.MAX_ROW_BYTES;
@@ -231,6 +240,44 @@ final class EngineModelTest {
     assertThat(TestRegion.scanRows(request, page -> findFirstRegion(page).scanPage(page)))
         .as("%s", request)
         .isEqualTo(model.scanRows(request.build(), fixture.nowMicros));
+    checkSeriesLimit(request.clone());
+    checkCount(request.clone().clearMaxRowCount().clearIsReverse());
+  }
+
+  private void checkSeriesLimit(ScanRequest.Builder request) {
+    int tablePrefixLength = fixture.schema.getSeriesPrefixLength();
+    int prefixLength =
+        tablePrefixLength > 0 && queryRandom.nextInt(4) > 0
+            ? tablePrefixLength
+            : queryRandom.nextInt(1, 4);
+    int seriesLimit = queryRandom.nextInt(1, 4);
+    var countsBySeries = new HashMap<String, Integer>();
+    var expectedRows = new ArrayList<TestData.Row>();
+    for (TestData.Row row :
+        model.scanRows(request.clone().clearMaxRowCount().build(), fixture.nowMicros)) {
+      String series = row.key().substring(0, Math.min(prefixLength, row.key().length()));
+      if (countsBySeries.merge(series, 1, Integer::sum) <= seriesLimit
+          && (request.getMaxRowCount() == 0 || expectedRows.size() < request.getMaxRowCount())) {
+        expectedRows.add(row);
+      }
+    }
+    request.setSeriesPrefixLength(prefixLength).setMaxSeriesRowCount(seriesLimit);
+    assertThat(TestRegion.scanRows(request, page -> findFirstRegion(page).scanPage(page)))
+        .as("%s", request)
+        .isEqualTo(expectedRows);
+  }
+
+  private void checkCount(ScanRequest.Builder request) {
+    int expectedCount = model.scanRows(request.build(), fixture.nowMicros).size();
+    request.setAggregate(AggregateRequest.getDefaultInstance());
+    long rowCount = 0;
+    do {
+      ScanResponse page = findFirstRegion(request.build()).scanPage(request.build());
+      rowCount +=
+          page.getAggregate().getGroupsList().stream().mapToLong(PartialGroup::getRowCount).sum();
+      request.setStartKey(page.getResumeKey());
+    } while (!request.getStartKey().isEmpty());
+    assertThat(rowCount).as("%s", request).isEqualTo(expectedCount);
   }
 
   private void splitRegion(TestRegion region) {

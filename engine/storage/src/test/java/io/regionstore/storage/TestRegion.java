@@ -120,6 +120,7 @@ public final class TestRegion {
           || (firstRequest.getMaxRowCount() > 0 && request.getMaxRowCount() <= 0)) {
         return rows;
       }
+      request.setSeriesProgress(page.getSeriesProgress());
       KeyRange previousRange = new KeyRange(request.getStartKey(), request.getEndKey());
       if (request.getIsReverse()) {
         request.setEndKey(page.getResumeKey());

@@ -50,6 +50,7 @@ public final class Main {
           ReadCommands.Get.class,
           ReadCommands.ScanRows.class,
           ReadCommands.Count.class,
+          AggregateCommand.class,
           TransferCommands.Import.class,
           TransferCommands.Export.class,
           RegionCommands.class,

@@ -47,6 +47,8 @@ final class ReadCommands {
   static final class ScanRows extends ClientCommand.ForTable {
     @Mixin private RangeArguments range;
     @Mixin private SelectionArguments selection;
+    @Mixin private TimeRangeArguments timeRange;
+    @Mixin private SeriesArguments series;
 
     @Option(names = "--reverse", description = "Print the same range in descending order.")
     private boolean isReverse;
@@ -61,7 +63,10 @@ final class ReadCommands {
             command.commandLine(), "expected a --limit of at least 0, got " + maxRowCount);
       }
       Scan scan =
-          range.createScan().withSelection(selection.createSelection()).withLimit(maxRowCount);
+          series
+              .applyTo(range.createScan())
+              .withSelection(timeRange.restrictSelection(selection.createSelection()))
+              .withLimit(maxRowCount);
       for (Row row : client.getTable(tableName).scan(isReverse ? scan.withReverseOrder() : scan)) {
         printRow(row, output);
         if (output.hasOutputFailed()) {
@@ -77,10 +82,15 @@ final class ReadCommands {
       footer = "  regionstore count vehicles --prefix van-")
   static final class Count extends ClientCommand.ForTable {
     @Mixin private RangeArguments range;
+    @Mixin private ColumnArguments columns;
+    @Mixin private TimeRangeArguments timeRange;
+    @Mixin private SeriesArguments series;
 
     @Override
     void execute(RegionStoreClient client) {
-      long rowCount = client.getTable(tableName).countRows(range.createScan());
+      Selection selection = timeRange.restrictSelection(columns.createSelection());
+      Scan scan = series.applyTo(range.createScan()).withSelection(selection);
+      long rowCount = client.getTable(tableName).countRows(scan);
       output.printResult(Map.of("count", rowCount), () -> Long.toString(rowCount));
     }
   }
@@ -117,14 +127,31 @@ final class ReadCommands {
     }
   }
 
-  /** The options that select cells. */
-  static final class SelectionArguments {
+  /** The options that define and limit series. */
+  static final class SeriesArguments {
     @Option(
-        names = "--column",
-        paramLabel = "FAMILY[:QUALIFIER]",
-        converter = Converters.ToFamilyOrColumn.class,
-        description = "Only this family or column. Repeatable.")
-    private List<ColumnName> columns = new ArrayList<>();
+        names = "--series-limit",
+        paramLabel = "N",
+        converter = ParsingConverter.ToCount.class,
+        description = "Only the first N rows of each series, in the scan's direction.")
+    private int maxRowCount;
+
+    @Option(
+        names = "--series-prefix-length",
+        paramLabel = "BYTES",
+        converter = ParsingConverter.ToCount.class,
+        description = "The leading key bytes that name a series. Default: the table's setting.")
+    private int prefixLength;
+
+    Scan applyTo(Scan scan) {
+      Scan limited = maxRowCount == 0 ? scan : scan.withSeriesLimit(maxRowCount);
+      return prefixLength == 0 ? limited : limited.withSeriesPrefixLength(prefixLength);
+    }
+  }
+
+  /** The options that select columns and versions. */
+  static final class SelectionArguments {
+    @Mixin private ColumnArguments columns;
 
     @Option(
         names = "--versions",
@@ -134,7 +161,21 @@ final class ReadCommands {
     private int maxVersions = 1;
 
     Selection createSelection() {
-      Selection selection = Selection.NEWEST.withMaxVersions(maxVersions);
+      return columns.createSelection().withMaxVersions(maxVersions);
+    }
+  }
+
+  /** The option that selects columns. */
+  static final class ColumnArguments {
+    @Option(
+        names = "--column",
+        paramLabel = "FAMILY[:QUALIFIER]",
+        converter = Converters.ToFamilyOrColumn.class,
+        description = "Only this family or column. Repeatable.")
+    private List<ColumnName> columns = new ArrayList<>();
+
+    Selection createSelection() {
+      Selection selection = Selection.NEWEST;
       for (ColumnName column : columns) {
         byte[] qualifier = column.qualifier();
         selection =

@@ -195,6 +195,8 @@ final class TransferCommands {
     private String tableName;
 
     @Mixin private ReadCommands.RangeArguments range;
+    @Mixin private ReadCommands.ColumnArguments columns;
+    @Mixin private TimeRangeArguments timeRange;
 
     @Option(
         names = "--format",
@@ -204,11 +206,11 @@ final class TransferCommands {
 
     @Override
     void execute(RegionStoreClient client) throws IOException {
+      Selection selection =
+          timeRange.restrictSelection(columns.createSelection().withAllVersions());
       client.getAdmin().lookUpTable(tableName); // Fails before the header is printed.
       Iterable<Row> rows =
-          client
-              .getTable(tableName)
-              .scan(range.createScan().withSelection(Selection.NEWEST.withAllVersions()));
+          client.getTable(tableName).scan(range.createScan().withSelection(selection));
       PrintWriter output = command.commandLine().getOut();
       String rate;
       try (Progress progress = createProgress(command, () -> Double.NaN)) {

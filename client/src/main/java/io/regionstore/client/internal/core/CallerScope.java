@@ -34,6 +34,15 @@ public record CallerScope(
         OptionalLong.of(limitDeadline(newDeadlineNanos)), cancellation, identity, sheddingPolicy);
   }
 
+  /** Returns a scope that is also cancelled once {@code condition} is true. */
+  public CallerScope withCancellation(BooleanSupplier condition) {
+    return new CallerScope(
+        deadlineNanos,
+        () -> cancellation.getAsBoolean() || condition.getAsBoolean(),
+        identity,
+        sheddingPolicy);
+  }
+
   /**
    * Starts {@code call} in a scope that is cancelled once the returned future is done, also by the
    * caller's {@code cancel} or {@code orTimeout}.

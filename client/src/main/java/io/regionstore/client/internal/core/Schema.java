@@ -2,9 +2,12 @@ package io.regionstore.client.internal.core;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.regionstore.client.Aggregation;
 import io.regionstore.client.InvalidRequestException;
+import io.regionstore.client.NumericColumn;
 import io.regionstore.client.Row;
 import io.regionstore.client.Selection;
+import io.regionstore.protocol.AggregateRequest;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.ColumnSelector;
@@ -124,6 +127,26 @@ public final class Schema {
       }
     }
     return cursor.getArray();
+  }
+
+  public int requireSeriesPrefixLength() {
+    if (message.getSeriesPrefixLength() == 0) {
+      throw new InvalidRequestException(
+          "table '%s' defines no series; set a series prefix length on the table or on the scan"
+              .formatted(message.getName()));
+    }
+    return message.getSeriesPrefixLength();
+  }
+
+  public AggregateRequest encodeAggregation(Aggregation aggregation) {
+    AggregateRequest.Builder encoded =
+        AggregateRequest.newBuilder()
+            .setGroupsBySeries(aggregation.groupsBySeries)
+            .setBucketMicros(aggregation.bucketMicros);
+    for (NumericColumn column : aggregation.columns) {
+      encoded.addInputs(column.input.toBuilder().setFamilyId(getFamilyId(column.family)));
+    }
+    return encoded.build();
   }
 
   public void checkFamilies(Selection selection) {

@@ -1,6 +1,9 @@
 package io.regionstore.client.internal.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
+import io.regionstore.client.Aggregation;
 import io.regionstore.client.InvalidRequestException;
 import io.regionstore.client.RegionStoreException;
 import io.regionstore.client.Row;
@@ -12,11 +15,14 @@ import io.regionstore.client.internal.core.CallerScope;
 import io.regionstore.client.internal.core.Schema;
 import io.regionstore.client.internal.routing.Operation;
 import io.regionstore.client.internal.routing.TableRouter;
+import io.regionstore.protocol.AggregatePage;
+import io.regionstore.protocol.AggregateRequest;
 import io.regionstore.protocol.ByteReader;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
+import io.regionstore.protocol.SeriesProgress;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Futures;
 import java.nio.ByteBuffer;
@@ -24,6 +30,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +52,13 @@ public final class ScanCursor {
   private final Scan scan;
   private final CallerScope scope;
   private final @Nullable MultiScan multiScan;
+  private @Nullable Aggregation aggregation;
+  private AggregatePage latestAggregate = AggregatePage.getDefaultInstance();
+  private SeriesProgress seriesProgress = SeriesProgress.getDefaultInstance();
+
+  /** The first page fixes it, so that a change of the table cannot redefine the series. */
+  private int seriesPrefixLength;
+
   private KeyRange remainingRange;
   private long remainingRowCount;
   private boolean isReadByPage;
@@ -67,6 +81,53 @@ public final class ScanCursor {
     this.scope = scope;
     this.remainingRange = scan.range;
     this.remainingRowCount = scan.maxRowCount;
+    this.seriesPrefixLength = scan.series.prefixLength();
+  }
+
+  static ScanCursor forAggregate(
+      TableReader tableReader, Scan scan, Aggregation aggregation, CallerScope scope) {
+    var cursor = new ScanCursor(tableReader, scan, scope);
+    cursor.aggregation = aggregation;
+    return cursor;
+  }
+
+  /** Reads one page of an unfinished cursor from {@link #forAggregate}. */
+  CompletableFuture<AggregatePage> readAggregatePage() {
+    return readPagesWhile(noRows -> false).thenApply(unused -> latestAggregate);
+  }
+
+  /**
+   * Ends this forward cursor, which has no limit and no outstanding read, at the next known region
+   * boundary. Returns a cursor for the keys beyond it, if there are any.
+   */
+  Optional<ScanCursor> splitAtRegionEnd() {
+    byte[] nextBoundary = router.locator.findNextBoundary(remainingRange.start().toByteArray());
+    ByteString boundary = nextBoundary == null ? null : ByteString.copyFrom(nextBoundary);
+    if (boundary == null || !remainingRange.contains(boundary)) {
+      return Optional.empty();
+    }
+    var remainder = new ScanCursor(tableReader, scan, scope);
+    remainder.aggregation = aggregation;
+    remainder.pageSchema = pageSchema;
+    remainder.seriesPrefixLength = seriesPrefixLength;
+    remainder.remainingRange = new KeyRange(boundary, remainingRange.end());
+    remainingRange = new KeyRange(remainingRange.start(), boundary);
+    return Optional.of(remainder);
+  }
+
+  /** Both cursors have received a page. */
+  boolean hasSameTableAndSeries(ScanCursor other) {
+    return requireNonNull(pageSchema).getTableId() == requireNonNull(other.pageSchema).getTableId()
+        && seriesPrefixLength == other.seriesPrefixLength;
+  }
+
+  /** Returns 0 if the scan does not depend on series. */
+  private int resolveSeriesPrefixLength(Schema schema) {
+    boolean usesSeries =
+        scan.series.maxRowCount() > 0 || (aggregation != null && aggregation.groupsBySeries);
+    return usesSeries && seriesPrefixLength == 0
+        ? schema.requireSeriesPrefixLength()
+        : seriesPrefixLength;
   }
 
   boolean isFinished() {
@@ -135,7 +196,9 @@ public final class ScanCursor {
   private boolean allowsLongPage() {
     int maxRowCount = getMaxPageRowCount();
     return !isReadByPage
-        && (maxRowCount == 0 ? pageSchema != null : maxRowCount > DataMethods.MAX_SMALL_ROW_COUNT);
+        && (maxRowCount == 0
+            ? pageSchema != null || aggregation != null || scan.series.maxRowCount() > 0
+            : maxRowCount > DataMethods.MAX_SMALL_ROW_COUNT);
   }
 
   private int getMaxPageRowCount() {
@@ -165,6 +228,8 @@ public final class ScanCursor {
   final class PageRead extends Operation {
     private final Predicate<List<Row>> consumer;
     private final CompletableFuture<Void> result;
+    private int attemptPrefixLength;
+    private @Nullable AggregateRequest attemptAggregate;
 
     PageRead(Predicate<List<Row>> consumer, CompletableFuture<Void> result) {
       super(getResumeKey().toByteArray(), scan.isReverse, ScanCursor.this.scope);
@@ -186,8 +251,11 @@ public final class ScanCursor {
     @Override
     public void sendAttempt(Schema schema, Address owner) {
       schema.checkFamilies(scan.selection);
+      attemptPrefixLength = resolveSeriesPrefixLength(schema);
+      attemptAggregate = aggregation == null ? null : schema.encodeAggregation(aggregation);
       int maxRowCount = getMaxPageRowCount();
-      boolean isShort = maxRowCount > 0 && maxRowCount <= MAX_COALESCED_ROW_COUNT;
+      boolean isShort =
+          maxRowCount > 0 && maxRowCount <= MAX_COALESCED_ROW_COUNT && aggregation == null;
       if (multiScan != null) {
         multiScan.addRead(schema, owner, this);
       } else if (!isShort
@@ -208,12 +276,18 @@ public final class ScanCursor {
 
     /** Returns a request without the table and the selection. */
     ScanRequest.Builder encodeRange() {
-      return ScanRequest.newBuilder()
-          .setStartKey(remainingRange.start())
-          .setEndKey(remainingRange.end())
-          .setIsReverse(isReverse)
-          .setAllowsLongPage(allowsLongPage())
-          .setMaxRowCount(getMaxPageRowCount());
+      ScanRequest.Builder request =
+          ScanRequest.newBuilder()
+              .setStartKey(remainingRange.start())
+              .setEndKey(remainingRange.end())
+              .setIsReverse(isReverse)
+              .setAllowsLongPage(allowsLongPage())
+              .setMaxRowCount(getMaxPageRowCount())
+              .setSeriesPrefixLength(attemptPrefixLength);
+      if (scan.series.maxRowCount() > 0) {
+        request.setMaxSeriesRowCount(scan.series.maxRowCount()).setSeriesProgress(seriesProgress);
+      }
+      return attemptAggregate == null ? request : request.setAggregate(attemptAggregate);
     }
 
     int estimateSizeBytes() {
@@ -222,10 +296,21 @@ public final class ScanCursor {
 
     /** Finishes this read, and starts the next one if the consumer needs it. */
     void acceptPage(Schema schema, ScanResponse response) {
+      if ((aggregation != null && !response.hasAggregate())
+          || (scan.series.maxRowCount() > 0 && !response.hasSeriesProgress())) {
+        router.failAsInvalid(
+            this,
+            new InvalidRequestException(
+                "series limits, counts and aggregates need servers of version 0.4.0 or later"));
+        return;
+      }
       List<Row> rows = decodeRows(schema, BackingArray.getOrCopy(response.getRows()));
       router.finish(this);
       pageSchema = schema;
-      advance(rows.size(), response.getResumeKey());
+      seriesPrefixLength = attemptPrefixLength;
+      seriesProgress = response.getSeriesProgress();
+      latestAggregate = response.getAggregate();
+      advance(rows.size() + latestAggregate.getRowCount(), response.getResumeKey());
       continueRead(consumer.test(rows), consumer, result);
     }
   }

@@ -29,6 +29,10 @@ public final class BlockCache {
   /** A block is not idle until long scans have decoded this many, which takes about a second. */
   static final int MIN_IDLE_TICK_COUNT = 1 << 16;
 
+  /** A smaller cache would evict prefetched blocks before their use. */
+  private static final long MIN_PREFETCH_CAPACITY_BYTES = 1 << 20;
+
+  private final boolean canHoldPrefetchedBlocks;
   private final MissRateMonitor missRate;
   private final DecodedBlockCache decodedBlocks;
   private final CompressedBlockCache compressedBlocks;
@@ -41,6 +45,7 @@ public final class BlockCache {
    */
   public BlockCache(EventLoop loop, long capacityBytes, int growthFactor) {
     long decodedBytes = capacityBytes / DECODED_SHARE_DIVISOR;
+    canHoldPrefetchedBlocks = capacityBytes >= MIN_PREFETCH_CAPACITY_BYTES;
     missRate = new MissRateMonitor(loop);
     decodedBlocks = new DecodedBlockCache(decodedBytes);
     compressedBlocks =
@@ -76,6 +81,10 @@ public final class BlockCache {
   /** Returns the bytes of indexes and filters that one output file may add to the decoded tier. */
   public long getMaxMetadataBytesPerFile() {
     return decodedBlocks.getCapacityBytes() / 2;
+  }
+
+  boolean canHoldPrefetchedBlocks() {
+    return canHoldPrefetchedBlocks;
   }
 
   boolean containsBlock(BlockId id) {

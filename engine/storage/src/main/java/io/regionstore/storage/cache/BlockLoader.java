@@ -181,6 +181,47 @@ public final class BlockLoader {
     }
   }
 
+  /**
+   * Makes sure that some blocks of {@code index} from {@code firstIndex} towards {@code lastIndex}
+   * are cached or being loaded, unless the budget is spent. No request waits for such a load.
+   *
+   * @return the number of those blocks, at least 1
+   */
+  public int prefetchBlocks(long fileId, SortedBlock index, int firstIndex, int lastIndex) {
+    int direction = lastIndex < firstIndex ? -1 : 1;
+    int presentCount = 0;
+    while (presentCount <= Math.abs(lastIndex - firstIndex)
+        && isPresent(fileId, index.getHandle(firstIndex + direction * presentCount, 0))) {
+      presentCount++;
+    }
+    if (presentCount > 0) {
+      return presentCount;
+    }
+    List<BlockHandle> handles = collectAbsentBlocks(fileId, index, firstIndex, lastIndex);
+    if (cache.canHoldPrefetchedBlocks() && budget.hasFreeBytes(MAX_READ_AHEAD_BYTES)) {
+      RequestContext context = createContext();
+      loadBlocks(fileId, handles, /* countsAsUse= */ false, context);
+      context.releaseBlocks();
+    }
+    return handles.size();
+  }
+
+  /** Returns the index of a partition, or starts a load for which no request waits. */
+  public @Nullable SortedBlock prefetchPartitionIndex(
+      long fileId, SortedBlock sectionIndex, int entryIndex, RequestContext context) {
+    long offset = sectionIndex.getHandle(entryIndex, FileSummary.INDEX_HANDLE).offset();
+    Cacheable index = findInMemory(fileId, offset, /* countsAsUse= */ true, context);
+    if (index == null) {
+      prefetchBlocks(fileId, sectionIndex, entryIndex, entryIndex);
+    }
+    return (SortedBlock) index;
+  }
+
+  private boolean isPresent(long fileId, BlockHandle handle) {
+    var id = new BlockId(fileId, handle.offset());
+    return cache.containsBlock(id) || runningLoads.containsKey(id);
+  }
+
   private @Nullable Cacheable findInMemory(
       long fileId, long offset, boolean countsAsUse, RequestContext context) {
     Cacheable block = cache.findDecodedBlock(fileId, offset, countsAsUse);

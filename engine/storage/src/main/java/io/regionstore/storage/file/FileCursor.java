@@ -8,8 +8,11 @@ import io.regionstore.storage.cache.BlockLoader;
 import io.regionstore.storage.read.RequestContext;
 import io.regionstore.storage.read.SourceCursor;
 import io.regionstore.storage.read.SourceQuery;
+import io.regionstore.storage.read.TimeFilter;
 import io.regionstore.storage.read.ValueSink;
+import io.regionstore.storage.row.CellFilter;
 import io.regionstore.storage.row.Slice;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +20,15 @@ import org.jspecify.annotations.Nullable;
 public final class FileCursor extends SourceCursor {
   /** A scan that expects more blocks than this does not keep the ones it reads in the cache. */
   private static final int MAX_READ_AHEAD_BLOCK_COUNT = 48;
+
+  /** A cursor that has read this many consecutive blocks loads further ones before it misses. */
+  private static final int MIN_SEQUENTIAL_BLOCK_COUNT = 3;
+
+  /** How many blocks ahead of the current one such a load may start. */
+  private static final int PREFETCH_DISTANCE = 2 * MAX_READ_AHEAD_BLOCK_COUNT;
+
+  /** Fewer expected blocks are left to a miss, so that prefetching does not fragment reads. */
+  private static final int MIN_PREFETCH_BLOCK_COUNT = MAX_READ_AHEAD_BLOCK_COUNT / 2;
 
   private final BlockLoader loader;
   private final StoreFile file;
@@ -43,6 +55,15 @@ public final class FileCursor extends SourceCursor {
   private boolean hasSeriesFilter;
   private int rowsPerBlock;
   private int returnedRowCount;
+
+  /** The blocks that were entered since the cursor last skipped one. */
+  private int sequentialBlockCount;
+
+  /** How many blocks after the current one are known to be cached or being loaded. */
+  private int prefetchedBlockCount;
+
+  /** Whether {@link #skipSelectedRows} has skipped the block before the next one. */
+  private boolean hasCountedBlocks;
 
   @SuppressWarnings("UnusedVariable")
   private int touchedSum;
@@ -80,8 +101,20 @@ public final class FileCursor extends SourceCursor {
       Step step;
       if (sectionIndex == null) {
         step = enterSection();
+      } else if (partition == null) {
+        step = enterPartition(sectionIndex);
+      } else if (!mayHaveKeysInBounds(partition, blockIndex)) {
+        step = Step.END;
+      } else if (trySkipChild(partition, blockIndex)) {
+        partition.readKey(blockIndex, key);
+        blockIndex += direction;
+        if (!partition.hasEntry(blockIndex) && query.bounds().contains(key)) {
+          // An entry without values bounds the cost of a page, and gives it a key to resume at.
+          return Step.ENTRY;
+        }
+        step = query.bounds().isPassed(key, query.isReverse()) ? Step.END : Step.ENTRY;
       } else {
-        step = partition == null ? enterPartition(sectionIndex) : enterBlock(partition);
+        step = enterBlock(partition);
       }
       if (step != Step.ENTRY) {
         return step;
@@ -91,6 +124,9 @@ public final class FileCursor extends SourceCursor {
 
   @Override
   public void emitValues(ValueSink sink) {
+    if (block == null) {
+      return;
+    }
     readValue();
     if (ExternalValue.isPointer(value)) {
       sink.addExternalValue(ExternalValue.decodePointer(file.getFileId(), value));
@@ -101,6 +137,9 @@ public final class FileCursor extends SourceCursor {
 
   @Override
   public boolean isDeletedRow() {
+    if (block == null) {
+      return false;
+    }
     readValue();
     return value.getLength() == 1
         && value.getArray()[value.getOffset()] == PackedMutations.DELETE_ROW_TAG;
@@ -122,6 +161,65 @@ public final class FileCursor extends SourceCursor {
     returnedRowCount += laterCount;
     rows.readKey(entryIndex, key);
     return 1 + laterCount;
+  }
+
+  @Override
+  public int skipSelectedRows(CellFilter filter, int maxRowCount, @Nullable Slice stopKey) {
+    if (block == null
+        || block.hasEntry(entryIndex + 1)
+        || (columnarBlock != null && columnarBlock.hasEntry(rangeStartIndex + entryIndex + 1))) {
+      return 0;
+    }
+    columnarBlock = null;
+    block = null;
+    blockIndex++;
+    SortedBlock section = requireNonNull(sectionIndex);
+    int totalCount = 0;
+    int rowCount;
+    do {
+      if (partition != null && !partition.hasEntry(blockIndex)) {
+        partition = null;
+        partitionIndex++;
+      }
+      if (partition != null) {
+        rowCount = countChild(partition, blockIndex, filter, maxRowCount - totalCount, stopKey);
+        blockIndex += Integer.signum(rowCount);
+      } else {
+        rowCount = countChild(section, partitionIndex, filter, maxRowCount - totalCount, stopKey);
+        partitionIndex += Integer.signum(rowCount);
+      }
+      totalCount += rowCount;
+    } while (rowCount > 0);
+    if (totalCount > 0) {
+      hasCountedBlocks = true;
+      endSequentialRead();
+    }
+    return totalCount;
+  }
+
+  /**
+   * If all rows of a block or partition are selected and precede {@code stopKey}, moves {@link
+   * #key} to the last of them and returns their number. Otherwise returns 0.
+   */
+  private int countChild(
+      SortedBlock index,
+      int childIndex,
+      CellFilter filter,
+      int maxRowCount,
+      @Nullable Slice stopKey) {
+    RowStatistics rows =
+        index.hasEntry(childIndex) ? RowStatistics.findInEntry(index, childIndex) : null;
+    if (rows == null || rows.hasDeletes() || rows.rowCount() > maxRowCount) {
+      return 0;
+    }
+    Slice lastKey = index.getKey(childIndex);
+    if ((stopKey != null && lastKey.compareTo(stopKey) >= 0)
+        || !query.bounds().contains(lastKey)
+        || !filter.selectsEveryRow(rows.minTimestampMicros(), rows.maxTimestampMicros())) {
+      return 0;
+    }
+    index.readKey(childIndex, key);
+    return rows.rowCount();
   }
 
   /** Without a series index, the sizes of a partition's two filters give the rows per series. */
@@ -212,8 +310,7 @@ public final class FileCursor extends SourceCursor {
         !hasPartitionGroups && summary.seriesPrefixLength() == query.filterKey().length;
     Step step =
         switch (query.target()) {
-          case ROW ->
-              hasPartitionGroups ? Step.ENTRY : testFilter(summary, FileSummary.KEY_FILTER_HANDLE);
+          case ROW -> testRowKey(summary);
           case SERIES ->
               hasSeriesFilter && query.seriesRowCount() == 0
                   ? testFilter(summary, FileSummary.SERIES_FILTER_HANDLE)
@@ -229,6 +326,19 @@ public final class FileCursor extends SourceCursor {
       rowsPerBlock = summary.rowsPerBlock();
     }
     return step;
+  }
+
+  /** The series index needs no load, so it is tested before the key filter. */
+  private Step testRowKey(FileSummary summary) {
+    byte[] rowKey = query.filterKey();
+    if (summary.seriesIndex() != null && rowKey.length >= summary.seriesPrefixLength()) {
+      SeriesIndex.Extent extent =
+          summary.seriesIndex().findExtent(Arrays.copyOf(rowKey, summary.seriesPrefixLength()));
+      if (extent == null || !extent.bounds().contains(Slice.wrap(rowKey))) {
+        return Step.END;
+      }
+    }
+    return hasPartitionGroups ? Step.ENTRY : testFilter(summary, FileSummary.KEY_FILTER_HANDLE);
   }
 
   /** Tests the filter of the partition that has the first key at or above the filter key. */
@@ -251,6 +361,11 @@ public final class FileCursor extends SourceCursor {
     if (!mayHaveKeysInBounds(parent, partitionIndex)) {
       return Step.END;
     }
+    if (trySkipChild(parent, partitionIndex)) {
+      boolean isLast = query.bounds().isPassed(parent.getKey(partitionIndex), query.isReverse());
+      partitionIndex += direction;
+      return isLast ? Step.END : Step.ENTRY;
+    }
     partition =
         loader.findPartitionIndex(
             file.getFileId(), parent, partitionIndex, hasPartitionGroups, context);
@@ -262,9 +377,6 @@ public final class FileCursor extends SourceCursor {
   }
 
   private Step enterBlock(SortedBlock parent) {
-    if (!mayHaveKeysInBounds(parent, blockIndex)) {
-      return Step.END;
-    }
     int laterBlockCount = Math.ceilDiv(Math.max(0, predictRowCount() - 1), rowsPerBlock);
     boolean countsAsUse =
         laterBlockCount <= MAX_READ_AHEAD_BLOCK_COUNT || endsWithinReadAhead(parent);
@@ -272,16 +384,19 @@ public final class FileCursor extends SourceCursor {
         loader.findDataBlock(
             file.getFileId(), parent.getHandle(blockIndex, 0), countsAsUse, context);
     if (block == null) {
-      int readAheadCount =
-          Math.min(Math.min(laterBlockCount, countLaterBlocks(parent)), MAX_READ_AHEAD_BLOCK_COUNT);
       loader.loadDataBlocks(
           file.getFileId(),
           parent,
           blockIndex,
-          blockIndex + direction * readAheadCount,
+          findReadAheadIndex(parent, blockIndex, hasCountedBlocks ? 1 : laterBlockCount),
           countsAsUse,
           context);
       return Step.BLOCKED;
+    }
+    hasCountedBlocks = false;
+    prefetchedBlockCount = Math.max(0, prefetchedBlockCount - 1);
+    if (++sequentialBlockCount >= MIN_SEQUENTIAL_BLOCK_COUNT) {
+      prefetchBlocks(parent, laterBlockCount);
     }
     if (returnedRowCount > 0) {
       entryIndex = query.isReverse() ? block.getEntryCount() : -1;
@@ -300,6 +415,95 @@ public final class FileCursor extends SourceCursor {
           block.touchEntries(entryIndex + direction, entryIndex + direction * likelyRowCount);
     }
     return Step.ENTRY;
+  }
+
+  /** Returns whether the time range excludes a block or partition, which is then skipped. */
+  private boolean trySkipChild(SortedBlock index, int childIndex) {
+    TimeFilter.Relevance relevance = classifyChild(index, childIndex);
+    if (relevance == TimeFilter.Relevance.SELECTABLE) {
+      return false;
+    }
+    if (relevance == TimeFilter.Relevance.MASKING) {
+      requireNonNull(query.timeFilter()).recordMaskingRows(findFurthestKey(index, childIndex));
+    }
+    endSequentialRead();
+    return true;
+  }
+
+  private TimeFilter.Relevance classifyChild(SortedBlock index, int childIndex) {
+    TimeFilter timeFilter = query.timeFilter();
+    return timeFilter == null
+        ? TimeFilter.Relevance.SELECTABLE
+        : timeFilter.classifyRows(RowStatistics.findInEntry(index, childIndex));
+  }
+
+  /** Returns a key that no row of a block or partition follows in scan direction. */
+  private Slice findFurthestKey(SortedBlock index, int childIndex) {
+    if (!query.isReverse()) {
+      return index.getKey(childIndex);
+    }
+    if (childIndex > 0) {
+      return index.getKey(childIndex - 1);
+    }
+    return partitionIndex > 0
+        ? requireNonNull(sectionIndex).getKey(partitionIndex - 1)
+        : Slice.wrap(query.bounds().start());
+  }
+
+  private void endSequentialRead() {
+    sequentialBlockCount = 0;
+    prefetchedBlockCount = 0;
+  }
+
+  /** Returns the last of up to {@code maxCount} further blocks to load with {@code firstIndex}. */
+  private int findReadAheadIndex(SortedBlock parent, int firstIndex, int maxCount) {
+    int countInBounds = direction * (findBoundaryChild(parent, !query.isReverse()) - firstIndex);
+    int count = Math.min(Math.min(maxCount, countInBounds), MAX_READ_AHEAD_BLOCK_COUNT);
+    int index = firstIndex;
+    while (count-- > 0
+        && classifyChild(parent, index + direction) == TimeFilter.Relevance.SELECTABLE) {
+      index += direction;
+    }
+    return index;
+  }
+
+  /** Starts the loads of absent blocks among the next ones, here and in the next partition. */
+  private void prefetchBlocks(SortedBlock parent, int laterBlockCount) {
+    int countInPartition = query.isReverse() ? blockIndex : parent.getEntryCount() - 1 - blockIndex;
+    while (prefetchedBlockCount
+        < Math.min(laterBlockCount - MIN_PREFETCH_BLOCK_COUNT, PREFETCH_DISTANCE)) {
+      SortedBlock index = parent;
+      int childIndex = blockIndex + direction * (prefetchedBlockCount + 1);
+      if (prefetchedBlockCount >= countInPartition) {
+        index = prefetchNextPartition();
+        if (index == null) {
+          return;
+        }
+        int distance = prefetchedBlockCount - countInPartition;
+        childIndex = query.isReverse() ? index.getEntryCount() - 1 - distance : distance;
+      }
+      if (!index.hasEntry(childIndex)
+          || direction * (childIndex - findBoundaryChild(index, !query.isReverse())) > 0
+          || classifyChild(index, childIndex) != TimeFilter.Relevance.SELECTABLE) {
+        return;
+      }
+      int lastIndex =
+          findReadAheadIndex(index, childIndex, laterBlockCount - prefetchedBlockCount - 1);
+      prefetchedBlockCount += loader.prefetchBlocks(file.getFileId(), index, childIndex, lastIndex);
+    }
+  }
+
+  /** Returns the index of the next partition, or null if it is out of bounds or being loaded. */
+  private @Nullable SortedBlock prefetchNextPartition() {
+    SortedBlock section = requireNonNull(sectionIndex);
+    int nextIndex = partitionIndex + direction;
+    if (hasPartitionGroups
+        || !section.hasEntry(nextIndex)
+        || partitionIndex == findBoundaryChild(section, !query.isReverse())
+        || classifyChild(section, nextIndex) != TimeFilter.Relevance.SELECTABLE) {
+      return null;
+    }
+    return loader.prefetchPartitionIndex(file.getFileId(), section, nextIndex, context);
   }
 
   /** A scan that has passed its expected rows is leaving rows out, and will go on doing so. */

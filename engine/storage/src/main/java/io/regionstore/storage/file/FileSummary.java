@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * summary = deduplicationOffset:8 summaryOffset:8 seriesPrefixLength rowsPerBlock rowIndex deduplicationRecordIndex
- *           seriesIndex?
+ *           (seriesIndex seriesList?)?
  * footer  = summaryBlockLength:4 formatVersion:4 magic:8
  * </pre>
  *
@@ -35,6 +35,7 @@ public record FileSummary(
     SortedBlock rowIndex,
     SortedBlock deduplicationRecordIndex,
     @Nullable SeriesIndex seriesIndex,
+    @Nullable SeriesList seriesList,
     boolean hasPartitionGroups)
     implements Cacheable {
   /**
@@ -64,14 +65,18 @@ public record FileSummary(
     var reader = new ByteReader();
     reader.reset(content, 0, content.length);
     boolean isOversized = content.length > PartitionGroups.MAX_UNGROUPED_SUMMARY_BYTES;
+    long deduplicationOffset = reader.readLong();
+    long summaryOffset = reader.readLong();
+    int seriesPrefixLength = reader.readVarint();
     return new FileSummary(
-        reader.readLong(),
-        reader.readLong(),
-        reader.readVarint(),
+        deduplicationOffset,
+        summaryOffset,
+        seriesPrefixLength,
         reader.readVarint(),
         readIndex(reader, isOversized),
         readIndex(reader, isOversized),
         reader.hasRemaining() ? SeriesIndex.decode(reader) : null,
+        reader.hasRemaining() ? SeriesList.decode(reader, seriesPrefixLength) : null,
         isOversized);
   }
 
@@ -85,6 +90,9 @@ public record FileSummary(
     output.writeField(deduplicationRecordIndex.getContent());
     if (seriesIndex != null) {
       seriesIndex.encode(output);
+    }
+    if (seriesList != null) {
+      output.writeField(seriesList.prefixes());
     }
     return output.toByteArray();
   }
@@ -122,7 +130,8 @@ public record FileSummary(
   public long getSizeBytes() {
     return rowIndex.getSizeBytes()
         + deduplicationRecordIndex.getSizeBytes()
-        + (seriesIndex == null ? 0 : seriesIndex.slots().length);
+        + (seriesIndex == null ? 0 : seriesIndex.slots().length)
+        + (seriesList == null ? 0 : seriesList.prefixes().length);
   }
 
   private static SortedBlock readIndex(ByteReader reader, boolean isOversized) {

@@ -2,6 +2,7 @@ package io.regionstore.storage.file;
 
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.runtime.compression.AdaptiveCompressor;
+import io.regionstore.storage.row.Bytes;
 import io.regionstore.storage.row.Slice;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,8 @@ final class SectionWriter {
   private final ByteWriter dataBlock = new ByteWriter(0);
   private final ByteWriter partitionIndex = new ByteWriter(0);
   private final ByteWriter sectionIndex = new ByteWriter(0);
+  private final RowStatistics.Builder blockStatistics = new RowStatistics.Builder();
+  private final RowStatistics.Builder partitionStatistics = new RowStatistics.Builder();
   private final Slice lastKey = new Slice();
   private long entryCount;
   private long blockCount;
@@ -44,12 +47,14 @@ final class SectionWriter {
 
   /** The pointer ends its data block, so that block offsets still tell the size of a key range. */
   void addExternalEntry(Slice key, Slice value, boolean isRow) {
+    addToStatistics(value);
     appendEntry(
         key, ExternalValue.encodePointer(buffer.writeValue(valueCompressor, value), value, isRow));
     finishFullBlock();
   }
 
   void addEntry(Slice key, Slice value) {
+    addToStatistics(value);
     appendEntry(key, value);
     if (isBlockFull(dataBlock.getLength(), MIN_KEYS_PER_DATA_BLOCK)) {
       finishFullBlock();
@@ -66,12 +71,12 @@ final class SectionWriter {
       lastKey.readField(rows.getArray(), offset);
       delta.readField(rows.getArray(), lastKey.getEndOffset());
       addToFilters(lastKey);
+      addToStatistics(delta);
       entryCount++;
     }
     // The caller reuses its array.
     lastKey.set(lastKey.toByteArray(), 0, lastKey.getLength());
-    writeIndexEntry(
-        partitionIndex, List.of(buffer.writeColumnarBlock(Slice.wrap(payload), rows.getLength())));
+    indexBlock(buffer.writeColumnarBlock(Slice.wrap(payload), rows.getLength()));
     blockCount++;
     savedIndexBytes +=
         Math.max(0, rows.getLength() / getFullDataBlockBytes(lastKey) - 1)
@@ -86,6 +91,18 @@ final class SectionWriter {
     value.writeField(dataBlock);
     lastKey.set(dataBlock.getArray(), keyOffset, key.getLength());
     entryCount++;
+  }
+
+  /** Only the section of rows has filters. */
+  private void addToStatistics(Slice value) {
+    if (!filters.isEmpty()) {
+      blockStatistics.addRow(value);
+    }
+  }
+
+  private void indexBlock(BlockHandle handle) {
+    partitionStatistics.addAll(blockStatistics);
+    writeIndexEntry(partitionIndex, List.of(handle), blockStatistics);
   }
 
   private void addToFilters(Slice key) {
@@ -144,7 +161,7 @@ final class SectionWriter {
     BlockHandle handle =
         buffer.writeBlock(
             BlockCodec.DATA_KIND, blockCompressor, dataBlock.getArray(), dataBlock.getLength());
-    writeIndexEntry(partitionIndex, List.of(handle));
+    indexBlock(handle);
     dataBlock.truncate(0);
     blockCount++;
   }
@@ -153,13 +170,15 @@ final class SectionWriter {
     var handles = new ArrayList<BlockHandle>();
     handles.add(buffer.writeIndex(partitionIndex.toByteArray()));
     filters.forEach(filter -> handles.add(buffer.writeFilter(filter.buildFilter())));
-    writeIndexEntry(sectionIndex, handles);
+    writeIndexEntry(sectionIndex, handles, partitionStatistics);
     partitionIndex.truncate(0);
     savedIndexBytes = 0;
   }
 
-  private void writeIndexEntry(ByteWriter index, List<BlockHandle> handles) {
+  private void writeIndexEntry(
+      ByteWriter index, List<BlockHandle> handles, RowStatistics.Builder statistics) {
     lastKey.writeField(index);
-    BlockHandle.encodeHandles(handles).writeField(index);
+    index.writeField(
+        Bytes.concatenate(BlockHandle.encodeHandles(handles).getArray(), statistics.finishEntry()));
   }
 }

@@ -125,6 +125,9 @@ public record SeriesIndex(byte[] commonBytes, byte[] slots) {
     /** For each finished series, {@code hash:8 firstSuffix lastSuffix rowCount:8}. */
     private final ByteWriter records = new ByteWriter(0);
 
+    /** Null once the file cannot have a {@link SeriesList}. */
+    private @Nullable ByteWriter prefixes = new ByteWriter(0);
+
     private final ByteWriter lastKey = new ByteWriter(0);
     private final Slice suffix = new Slice();
     private @Nullable Slice firstSuffix;
@@ -149,12 +152,35 @@ public record SeriesIndex(byte[] commonBytes, byte[] slots) {
               != 0) {
         finishSeries();
         seriesCount++;
+        addPrefix(array, offset);
         records.writeLong(BloomFilter.hashKey(array, offset, prefixLength));
         writeSuffix(array, offset, length);
       }
       rowCount++;
       lastKey.truncate(0);
       lastKey.writeBytes(array, offset, length);
+    }
+
+    /** Records a key that belongs to no series. */
+    void addShortKey() {
+      prefixes = null;
+    }
+
+    /**
+     * Returns null unless the file has an index, and a list of bounded size covers all its keys.
+     */
+    @Nullable SeriesList buildList() {
+      return prefixes == null || seriesCount == 0 || seriesCount > MAX_SERIES_COUNT
+          ? null
+          : new SeriesList(prefixLength, prefixes.toByteArray());
+    }
+
+    private void addPrefix(byte[] array, int offset) {
+      if (prefixes != null && prefixes.getLength() + prefixLength <= SeriesList.MAX_SIZE_BYTES) {
+        prefixes.writeBytes(array, offset, prefixLength);
+      } else {
+        prefixes = null;
+      }
     }
 
     /** Returns null if the file has no series, or too many. */

@@ -25,7 +25,7 @@ public final class StoreFile {
   }
 
   /** See {@link BlockLoader} for the meaning of null. */
-  @Nullable FileSummary findSummary(BlockLoader loader, RequestContext context) {
+  public @Nullable FileSummary findSummary(BlockLoader loader, RequestContext context) {
     FileSummary summary = findCachedSummary(loader);
     return summary != null ? summary : loader.findSummary(reference, context);
   }

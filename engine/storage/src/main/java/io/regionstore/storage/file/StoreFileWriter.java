@@ -60,6 +60,8 @@ public final class StoreFileWriter {
   public void addRow(Slice key, Slice delta) {
     if (seriesPrefixLength > 0 && key.getLength() >= seriesPrefixLength) {
       seriesIndex.addKey(key);
+    } else {
+      seriesIndex.addShortKey();
     }
     statistics.addRow(key, delta);
     if (rows.isExternal(delta)) {
@@ -114,6 +116,7 @@ public final class StoreFileWriter {
             requireNonNull(rowIndex),
             deduplicationRecordIndex,
             seriesIndex.buildIndex(),
+            seriesIndex.buildList(),
             /* hasPartitionGroups= */ false));
   }
 

@@ -18,6 +18,7 @@ public final class FilterProgram {
   private @Nullable ByteString onlyFamily;
   private @Nullable ByteString onlyQualifier;
   private long startMicros;
+  private long endMicros;
   private int maxVersions;
 
   /**
@@ -37,6 +38,10 @@ public final class FilterProgram {
             .setStartTimestampMicros(Math.max(startMicros, selection.getStartTimestampMicros()));
     if (selection.getMaxVersions() == 0) {
       narrowed.setMaxVersions(maxVersions);
+      // A version limit counts the cells after endMicros too.
+      if (maxVersions == 0 && selection.getEndTimestampMicros() == 0) {
+        narrowed.setEndTimestampMicros(endMicros);
+      }
     }
     for (FamilySchema family : schema.getFamiliesList()) {
       if (selection.getColumnsCount() == 0 && family.getNameBytes().equals(onlyFamily)) {
@@ -77,7 +82,8 @@ public final class FilterProgram {
       case COLUMN_CELL_LIMIT -> maxVersions = expression.getColumnCellLimit();
       case TIME_RANGE -> {
         startMicros = expression.getTimeRange().getStartMicros();
-        return expression.getTimeRange().getEndMicros() == 0;
+        endMicros = expression.getTimeRange().getEndMicros();
+        return endMicros == 0;
       }
       case KEY_PATTERN, SAMPLE_PROBABILITY, PASS_ALL, STRIP_VALUE, LABEL -> {}
       default -> {

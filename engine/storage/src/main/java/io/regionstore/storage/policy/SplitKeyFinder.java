@@ -11,6 +11,7 @@ import io.regionstore.storage.memtable.ArenaTree;
 import io.regionstore.storage.read.MergingCursor;
 import io.regionstore.storage.read.RequestContext;
 import io.regionstore.storage.read.SourceCursor.Step;
+import io.regionstore.storage.read.SourceQuery;
 import io.regionstore.storage.read.SourceSet;
 import io.regionstore.storage.row.KeyBounds;
 import io.regionstore.storage.row.Slice;
@@ -171,7 +172,7 @@ public final class SplitKeyFinder {
 
   /** Returns up to two keys. Fewer are returned if a block is missing from memory. */
   private static List<byte[]> findLowestKeys(SourceSet sources, RequestContext context) {
-    MergingCursor rows = sources.openRows(sources.bounds(), /* isReverse= */ false, 0, 1, context);
+    MergingCursor rows = sources.openRows(SourceQuery.forFirstRows(sources.bounds()), context);
     var keys = new ArrayList<byte[]>();
     while (keys.size() < 2 && rows.advance() == Step.ENTRY) {
       keys.add(rows.key.toByteArray());

@@ -1,6 +1,7 @@
 package io.regionstore.storage.read;
 
 import io.regionstore.runtime.Futures;
+import io.regionstore.storage.row.CellFilter;
 import io.regionstore.storage.row.Slice;
 import java.util.Arrays;
 import java.util.List;
@@ -83,16 +84,35 @@ public final class MergingCursor extends SourceCursor {
     return inputs[inputCount - 1].cursor.isDeletedRow();
   }
 
-  /** See {@link SourceCursor#copyPlainRows}. */
-  public int copyPlainRows(PageRequest request) {
+  @Override
+  public int copyPlainRows(PageRequest request, @Nullable Slice stopKey) {
     if (inputCount - sortedCount > 1) {
       return 0;
     }
     SourceCursor cursor = inputs[sortedCount].cursor;
-    int rowCount =
-        cursor.copyPlainRows(request, sortedCount > 0 ? inputs[sortedCount - 1].cursor.key : null);
+    int rowCount = cursor.copyPlainRows(request, narrowStopKey(stopKey));
     key.set(cursor.key.getArray(), cursor.key.getOffset(), cursor.key.getLength());
     return rowCount;
+  }
+
+  @Override
+  public int skipSelectedRows(CellFilter filter, int maxRowCount, @Nullable Slice stopKey) {
+    if (inputCount - sortedCount > 1) {
+      return 0;
+    }
+    SourceCursor cursor = inputs[sortedCount].cursor;
+    int rowCount = cursor.skipSelectedRows(filter, maxRowCount, narrowStopKey(stopKey));
+    key.set(cursor.key.getArray(), cursor.key.getOffset(), cursor.key.getLength());
+    return rowCount;
+  }
+
+  /** Returns {@code stopKey} or the next key of another input, whichever the scan reaches first. */
+  private @Nullable Slice narrowStopKey(@Nullable Slice stopKey) {
+    if (sortedCount == 0) {
+      return stopKey;
+    }
+    Slice nextKey = inputs[sortedCount - 1].cursor.key;
+    return stopKey == null || (nextKey.compareTo(stopKey) > 0) == isReverse ? nextKey : stopKey;
   }
 
   @Override
@@ -100,10 +120,7 @@ public final class MergingCursor extends SourceCursor {
     return Futures.awaitAll(sources.stream().map(SourceCursor::refillInput).toList());
   }
 
-  /**
-   * Starts the loads of the unopened inputs that the next {@code entryCount} entries probably come
-   * from. Call it after {@link Step#BLOCKED}, and do not advance again.
-   */
+  @Override
   void prefetchInputs(int entryCount) {
     long missingCount = entryCount;
     for (int index = sortedCount; index < inputCount; index++) {

@@ -44,6 +44,23 @@ public abstract class SourceCursor {
     return 0;
   }
 
+  /**
+   * Skips rows after the current one that {@code filter} is known to select without reading them,
+   * and stays at the last. Call it only in a forward scan, when done with the current row.
+   *
+   * @param stopKey a key after the current one, at which another source may have a row
+   * @return the number of rows, at most {@code maxRowCount}
+   */
+  public int skipSelectedRows(CellFilter filter, int maxRowCount, @Nullable Slice stopKey) {
+    return 0;
+  }
+
+  /**
+   * Starts the loads of the unopened inputs that the next {@code entryCount} entries probably come
+   * from. Call it after {@link Step#BLOCKED}, and do not advance again.
+   */
+  void prefetchInputs(int entryCount) {}
+
   /** Returns true only if the current row is deleted, so that a read needs none of its values. */
   public boolean isDeletedRow() {
     return false;

@@ -3,6 +3,7 @@ package io.regionstore.storage.read;
 import io.regionstore.storage.file.SeriesIndex;
 import io.regionstore.storage.row.Bytes;
 import io.regionstore.storage.row.KeyBounds;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a cursor over a memtable or file iterates over.
@@ -10,6 +11,7 @@ import io.regionstore.storage.row.KeyBounds;
  * @param filterKey the row key or series prefix that {@code target} tests against a filter
  * @param expectedRowCount how many entries the caller is likely to read, which bounds read-ahead
  * @param seriesRowCount the file's rows in the series by its {@link SeriesIndex}, or 0 if unknown
+ * @param timeFilter tells which blocks to skip, or is null to read all
  */
 public record SourceQuery(
     Target target,
@@ -17,7 +19,8 @@ public record SourceQuery(
     boolean isReverse,
     byte[] filterKey,
     int expectedRowCount,
-    int seriesRowCount) {
+    int seriesRowCount,
+    @Nullable TimeFilter timeFilter) {
   public enum Target {
     ROW_RANGE,
     SERIES,
@@ -25,9 +28,24 @@ public record SourceQuery(
     DEDUPLICATION_RECORD
   }
 
+  /** Creates a query that skips no block. */
+  public SourceQuery(
+      Target target,
+      KeyBounds bounds,
+      boolean isReverse,
+      byte[] filterKey,
+      int expectedRowCount,
+      int seriesRowCount) {
+    this(target, bounds, isReverse, filterKey, expectedRowCount, seriesRowCount, null);
+  }
+
   /** Returns a query for the first few rows in {@code bounds}. */
   public static SourceQuery forFirstRows(KeyBounds bounds) {
-    return new SourceQuery(Target.ROW_RANGE, bounds, /* isReverse= */ false, Bytes.EMPTY, 1, 0);
+    return forFirstRow(bounds, /* isReverse= */ false);
+  }
+
+  static SourceQuery forFirstRow(KeyBounds bounds, boolean isReverse) {
+    return new SourceQuery(Target.ROW_RANGE, bounds, isReverse, Bytes.EMPTY, 1, 0);
   }
 
   /** Returns a query for one row or deduplication record. */
@@ -37,6 +55,6 @@ public record SourceQuery(
 
   SourceQuery narrowToFile(KeyBounds fileBounds, int fileRowCount) {
     return new SourceQuery(
-        target, fileBounds, isReverse, filterKey, expectedRowCount, fileRowCount);
+        target, fileBounds, isReverse, filterKey, expectedRowCount, fileRowCount, timeFilter);
   }
 }

@@ -9,6 +9,8 @@ import io.regionstore.storage.Memtable;
 import io.regionstore.storage.WouldBlockException;
 import io.regionstore.storage.cache.BlockLoader;
 import io.regionstore.storage.file.FileCursor;
+import io.regionstore.storage.file.FileSummary;
+import io.regionstore.storage.file.SeriesIndex;
 import io.regionstore.storage.file.StoreFile;
 import io.regionstore.storage.memtable.ArenaMemtable;
 import io.regionstore.storage.row.Bytes;
@@ -71,6 +73,41 @@ public record SourceSet(
               mask, query, remainder -> new FileCursor(loader, storeFile, remainder, context));
     }
 
+    /**
+     * Returns bounds around {@code key} within which the file has no row, or null if it may have
+     * that row. It starts no load.
+     */
+    @Nullable KeyBounds findGap(Slice key, BlockLoader loader) {
+      if (!bounds.contains(key)) {
+        return bounds.findGap(key);
+      }
+      if (seriesPrefixLength == 0 || key.getLength() < seriesPrefixLength) {
+        return null;
+      }
+      byte[] prefix =
+          Arrays.copyOfRange(key.getArray(), key.getOffset(), key.getOffset() + seriesPrefixLength);
+      KeyBounds gap = getSeriesBounds(prefix).findGap(key);
+      FileSummary summary = gap == null ? storeFile.findCachedSummary(loader) : null;
+      if (summary != null && summary.seriesIndex() != null) {
+        SeriesIndex.Extent extent = summary.seriesIndex().findExtent(prefix);
+        gap = extent == null ? KeyBounds.ALL : extent.bounds().findGap(key);
+      }
+      return gap == null ? null : gap.intersect(KeyBounds.ofPrefix(prefix));
+    }
+
+    /** Returns false if the suffix of {@code key} is outside those of the file's rows. */
+    boolean mayHaveSuffix(Slice key) {
+      if (seriesPrefixLength == 0 || key.getLength() < seriesPrefixLength) {
+        return true;
+      }
+      var suffix = new Slice();
+      suffix.set(
+          key.getArray(),
+          key.getOffset() + seriesPrefixLength,
+          key.getLength() - seriesPrefixLength);
+      return suffix.compareTo(minSuffix) >= 0 && suffix.compareTo(endSuffix) < 0;
+    }
+
     /** Returns bounds on the keys with {@code seriesPrefix}, from the reference alone. */
     KeyBounds getSeriesBounds(byte[] seriesPrefix) {
       return seriesPrefixLength != seriesPrefix.length
@@ -116,45 +153,48 @@ public record SourceSet(
   }
 
   /**
-   * Returns the rows in {@code scanBounds}, which lie within the region's. A file is not touched
+   * Returns the rows of {@code query}, whose bounds lie within the region's. A file is not touched
    * before the merge reaches the first key that it can hold.
    */
-  public MergingCursor openRows(
-      KeyBounds scanBounds,
-      boolean isReverse,
-      int seriesPrefixLength,
-      int expectedRowCount,
-      RequestContext context) {
-    byte[] seriesPrefix = findSeriesPrefix(scanBounds, seriesPrefixLength);
-    SourceQuery.Target target =
-        seriesPrefix.length > 0 ? SourceQuery.Target.SERIES : SourceQuery.Target.ROW_RANGE;
-    var query = new SourceQuery(target, scanBounds, isReverse, seriesPrefix, expectedRowCount, 0);
+  public MergingCursor openRows(SourceQuery query, RequestContext context) {
     var cursors = new ArrayList<SourceCursor>(memtables.size());
     for (ArenaMemtable memtable : memtables) {
       cursors.add(memtable.openRows(query, context));
     }
-    return new MergingCursor(cursors, new FileInputs(this, query, context), isReverse);
+    return new MergingCursor(cursors, new FileInputs(this, query, context), query.isReverse());
   }
 
   /** Passes the values of one row to {@code sink}, or throws {@link WouldBlockException}. */
   public void emitRow(byte[] key, ValueSink sink, RequestContext context) {
-    Slice keySlice = Slice.wrap(key);
-    SourceQuery query = SourceQuery.forKey(SourceQuery.Target.ROW, key);
-    for (ArenaMemtable memtable : memtables) {
-      emitFirstEntry(memtable.openRows(query, context), sink);
-    }
-    for (BoundedFile file : files) {
-      if (!sink.hasRowDelete() && file.isKeyVisible(keySlice)) {
-        emitFirstEntry(new FileCursor(loader, file.storeFile(), query, context), sink);
-      }
-    }
+    tryEmitRow(SourceQuery.forKey(SourceQuery.Target.ROW, key), sink, context);
     context.throwIfBlocked();
   }
 
-  private static void emitFirstEntry(SourceCursor cursor, ValueSink sink) {
-    if (cursor.advance() == SourceCursor.Step.ENTRY) {
+  /**
+   * Passes the values of the row {@code query.filterKey()}, at which the query's bounds start, to
+   * {@code sink}. Returns false if they are incomplete, because a block is being loaded.
+   */
+  boolean tryEmitRow(SourceQuery query, ValueSink sink, RequestContext context) {
+    Slice key = Slice.wrap(query.filterKey());
+    boolean isComplete = true;
+    for (ArenaMemtable memtable : memtables) {
+      tryEmitEntry(memtable.openRows(query, context), key, sink);
+    }
+    for (BoundedFile file : files) {
+      if (!sink.hasRowDelete() && file.mayHaveSuffix(key) && file.isKeyVisible(key)) {
+        isComplete &=
+            tryEmitEntry(new FileCursor(loader, file.storeFile(), query, context), key, sink);
+      }
+    }
+    return isComplete;
+  }
+
+  private static boolean tryEmitEntry(SourceCursor cursor, Slice key, ValueSink sink) {
+    SourceCursor.Step step = cursor.advance();
+    if (step == SourceCursor.Step.ENTRY && cursor.key.compareTo(key) == 0) {
       cursor.emitValues(sink);
     }
+    return step != SourceCursor.Step.BLOCKED;
   }
 
   /** Returns the prefix of {@code length} bytes that all keys in the bounds have, or no bytes. */

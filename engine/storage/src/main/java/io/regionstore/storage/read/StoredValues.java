@@ -140,6 +140,16 @@ public final class StoredValues implements ValueSink {
     }
   }
 
+  /** Passes all values to {@code sink} as they were added. */
+  void replayValues(ValueSink sink) {
+    for (Value value : values) {
+      switch (value) {
+        case Inline(var bytes, var cellIndex) -> sink.addOlderValue(bytes, cellIndex);
+        case External(var pointer) -> sink.addExternalValue(pointer);
+      }
+    }
+  }
+
   /** Replaces the row in {@code merger} with this one, or throws {@link WouldBlockException}. */
   public void loadInto(DeltaMerger merger, BlockLoader loader, RequestContext context) {
     merger.clear();

@@ -2,6 +2,7 @@ package io.regionstore.storage.row;
 
 import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.ColumnSelector;
+import io.regionstore.protocol.FamilySchema;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.MutationCursor;
 import io.regionstore.protocol.RetentionRule;
@@ -110,9 +111,39 @@ public record CellFilter(
 
   /** Returns whether the newest version of every column is output, unless it has expired. */
   public boolean selectsEveryColumn() {
-    return selection.getColumnsCount() == 0
-        && selection.getStartTimestampMicros() == 0
-        && selection.getEndTimestampMicros() == 0;
+    return selection.getColumnsCount() == 0 && !hasTimeRange();
+  }
+
+  public boolean hasTimeRange() {
+    return selection.getStartTimestampMicros() != 0 || selection.getEndTimestampMicros() != 0;
+  }
+
+  /** Returns the highest selected timestamp. */
+  public long getLastTimestampMicros() {
+    long endMicros = selection.getEndTimestampMicros();
+    return endMicros == 0 ? Long.MAX_VALUE : Math.max(0, endMicros) - 1;
+  }
+
+  /**
+   * Returns whether every row is selected that has one source, no delete, and cells of any family
+   * with timestamps in [minMicros, maxMicros].
+   */
+  public boolean selectsEveryRow(long minMicros, long maxMicros) {
+    TableSchema schema = retention.schema();
+    if (program != null
+        || selection.getColumnsCount() > 0
+        || minMicros < selection.getStartTimestampMicros()
+        || maxMicros > getLastTimestampMicros()
+        || RetentionVersions.getCurrent(schema) > 0
+        || schema.getFamiliesCount() != schema.getLastFamilyId()) {
+      return false;
+    }
+    for (FamilySchema family : schema.getFamiliesList()) {
+      if (retention.isExpired(family.getRetention(), 0, minMicros)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns whether a scan returns a bare, {@link PlainCells plain} and live row as stored. */

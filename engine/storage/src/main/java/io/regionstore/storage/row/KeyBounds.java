@@ -3,6 +3,7 @@ package io.regionstore.storage.row;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link KeyRange} as arrays, which slices compare against without a copy. */
 public record KeyBounds(byte[] start, byte[] end) {
@@ -19,6 +20,11 @@ public record KeyBounds(byte[] start, byte[] end) {
   /** Returns the bounds that contain only {@code key}. */
   public static KeyBounds ofKey(byte[] key) {
     return new KeyBounds(key, Bytes.createSuccessor(key, 0, key.length));
+  }
+
+  /** Returns the bounds of the keys that start with {@code prefix}. */
+  public static KeyBounds ofPrefix(byte[] prefix) {
+    return new KeyBounds(prefix, KeyRange.computePrefixEnd(prefix));
   }
 
   public boolean hasEnd() {
@@ -41,6 +47,16 @@ public record KeyBounds(byte[] start, byte[] end) {
   /** Returns whether a scan that started within these bounds has left them at {@code key}. */
   public boolean isPassed(Slice key, boolean isReverse) {
     return isReverse ? key.compareTo(start) < 0 : !isBelowEnd(key);
+  }
+
+  /**
+   * Returns all keys on that side of these bounds which has {@code key}, or null if it is inside.
+   */
+  public @Nullable KeyBounds findGap(Slice key) {
+    if (key.compareTo(start) < 0) {
+      return new KeyBounds(Bytes.EMPTY, start);
+    }
+    return isBelowEnd(key) ? null : new KeyBounds(end, Bytes.EMPTY);
   }
 
   public KeyBounds intersect(KeyBounds other) {

@@ -32,6 +32,20 @@ public record Retention(TableSchema schema, long nowMicros, boolean appliesVersi
             .getRulesList().stream().anyMatch(Retention::hasAgeLimit);
   }
 
+  /** Returns whether a present or retired rule of {@code schema} counts versions. */
+  public static boolean hasEverLimitedVersions(TableSchema schema) {
+    return schema.getFamiliesList().stream()
+            .anyMatch(family -> countsVersions(family.getRetention()))
+        || schema.getRetiredRulesList().stream()
+            .anyMatch(retired -> hasEverLimitedVersions(retired.getRules()));
+  }
+
+  private static boolean countsVersions(RetentionRule rule) {
+    return rule.hasMaxVersions()
+        || (rule.hasAnyOf() ? rule.getAnyOf() : rule.getAllOf())
+            .getRulesList().stream().anyMatch(Retention::countsVersions);
+  }
+
   /**
    * Throws {@code UNAVAILABLE} if a write must not expire a cell, because the master may already
    * have relaxed a rule of {@code schema}.

@@ -174,6 +174,14 @@ final class ReadPathTest {
   }
 
   @Test
+  void requestsFurtherBlocksBeforeAScanMissesThem() {
+    writeFiles(1, 200);
+    dropCachedDataBlocks();
+    assertThat(region.scanKeys()).hasSize(20_000);
+    assertThat(fixture.fileAccess.maxConcurrentReadCount).isGreaterThan(1);
+  }
+
+  @Test
   void endsAPageAfterABoundedNumberOfDeletedRows() {
     for (int time = 0; time < 5000; time++) {
       region.writeRow(formatKey(1, time), new DeleteRow());

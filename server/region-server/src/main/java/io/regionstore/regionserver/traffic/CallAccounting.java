@@ -222,7 +222,7 @@ public abstract class CallAccounting<Q, R> {
 
     @Override
     long getReturnedBytes(ScanResponse response) {
-      return response.getSerializedSize();
+      return response.getSerializedSize() + response.getAggregate().getInputBytes();
     }
   }
 
@@ -263,7 +263,11 @@ public abstract class CallAccounting<Q, R> {
 
     @Override
     long getReturnedBytes(MultiScanResponse response) {
-      return response.getSerializedSize();
+      long sizeBytes = response.getSerializedSize();
+      for (ScanResponse page : response.getPagesList()) {
+        sizeBytes += page.getAggregate().getInputBytes();
+      }
+      return sizeBytes;
     }
   }
 }

@@ -202,11 +202,14 @@ public final class ReadHandler {
 
   /**
    * A long page saves requests and barriers. It would delay small requests, take long under a
-   * filter, and leave less of {@link #maxHeldBytes} to other scans.
+   * filter, and leave less of {@link #maxHeldBytes} to other scans. Aggregates and skip scans yield
+   * by themselves.
    */
   private ScanRequest restrictPageSize(ScanRequest request) {
     return request.getAllowsLongPage()
-            && (runner.isRunningBesideSmallRequests()
+            && ((runner.isRunningBesideSmallRequests()
+                    && !request.hasAggregate()
+                    && request.getMaxSeriesRowCount() == 0)
                 || request.getSelection().hasFilter()
                 || heldBytes > maxHeldBytes / 4)
         ? request.toBuilder().clearAllowsLongPage().build()
@@ -217,7 +220,8 @@ public final class ReadHandler {
   private static boolean isBulkScan(ScanRequest request) {
     return request.getMaxRowCount() <= 0
         || request.getMaxRowCount() > DataMethods.MAX_SMALL_ROW_COUNT
-        || request.getSelection().hasFilter();
+        || request.getSelection().hasFilter()
+        || request.hasAggregate();
   }
 
   static ByteString getFirstBound(ScanRequest request) {

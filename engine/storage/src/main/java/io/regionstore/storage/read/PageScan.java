@@ -1,0 +1,281 @@
+package io.regionstore.storage.read;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.regionstore.protocol.ScanRequest;
+import io.regionstore.protocol.ScanResponse;
+import io.regionstore.protocol.SeriesProgress;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.storage.row.CellFilter;
+import io.regionstore.storage.row.KeyBounds;
+import io.regionstore.storage.row.Slice;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt at a scan page. It decides where the page ends, and passes the selected rows to the
+ * page or to its aggregator.
+ */
+final class PageScan {
+  /** What one examined row costs, in bytes of output that take as long to produce. */
+  private static final int ROW_COST_BYTES = 128;
+
+  /** What the search of a file for its next series costs. It decodes a block. */
+  private static final int SEARCH_COST_BYTES = 2 << 10;
+
+  /**
+   * A page with a row limit that meets a missing block before it has cost this much is repeated
+   * here, which is far cheaper than the client's request for the remaining rows.
+   */
+  private static final int MAX_REPEATED_COST_BYTES = 48 << 10;
+
+  private static final int LONG_PAGE_FACTOR = 4;
+  private static final int MAX_PREFETCHED_ROW_COUNT = 1_000;
+  private static final int MAX_PREFETCHED_SERIES_COUNT = 64;
+
+  /** Why the rows of a cursor are not read further. */
+  private enum Outcome {
+    END,
+    FULL,
+    BLOCKED
+  }
+
+  private final RowReader reader;
+  private final PageWriter page;
+  private final SourceSet sources;
+  private final ScanRequest request;
+  private final CellFilter filter;
+  private final RequestContext context;
+  private final @Nullable PageAggregator aggregator;
+  private final boolean isReverse;
+  private final boolean hasSeriesLimit;
+  private final int maxRowCount;
+  private final long maxCostBytes;
+
+  /** The last examined row, unless {@link #seriesBoundary} lies beyond it. */
+  private final Slice lastKey = new Slice();
+
+  /** Where the scan continues after a finished series. Null within a series. */
+  private byte @Nullable [] seriesBoundary;
+
+  private SeriesProgress seriesProgress;
+  private int rowCount;
+  private long costBytes;
+
+  PageScan(
+      RowReader reader,
+      PageWriter page,
+      SourceSet sources,
+      ScanRequest request,
+      CellFilter filter,
+      RequestContext context) {
+    this.reader = reader;
+    this.page = page;
+    this.sources = sources;
+    this.request = request;
+    this.filter = filter;
+    this.context = context;
+    isReverse = request.getIsReverse();
+    hasSeriesLimit = request.getMaxSeriesRowCount() > 0;
+    if ((hasSeriesLimit || request.getAggregate().getGroupsBySeries())
+        && request.getSeriesPrefixLength() <= 0) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          "expected a positive series_prefix_length, got " + request.getSeriesPrefixLength());
+    }
+    aggregator = request.hasAggregate() ? new PageAggregator(request) : null;
+    seriesProgress = request.getSeriesProgress();
+    maxRowCount = request.getMaxRowCount() > 0 ? request.getMaxRowCount() : Integer.MAX_VALUE;
+    long pageBytes = reader.getPageBytes() * (request.getAllowsLongPage() ? LONG_PAGE_FACTOR : 1);
+    maxCostBytes =
+        request.getMaxPageBytes() > 0 ? Math.min(request.getMaxPageBytes(), pageBytes) : pageBytes;
+  }
+
+  ScanResponse readPage() {
+    var requestBounds =
+        new KeyBounds(request.getStartKey().toByteArray(), request.getEndKey().toByteArray());
+    KeyBounds scanBounds = requestBounds.intersect(sources.bounds());
+    page.startPage(context.getArrayScope());
+    byte[] resumeKey =
+        scanBounds.isEmpty() || readBounds(scanBounds) == Outcome.END
+            ? sources.bounds().getFirstBound(!isReverse)
+            : getResumeKey();
+    KeyBounds remainingBounds = requestBounds.resumeAt(resumeKey, isReverse);
+    ScanResponse.Builder response = ScanResponse.newBuilder().setRows(page.toByteString());
+    context.setPageRowCount(page.getRowCount());
+    if (resumeKey.length > 0 && !remainingBounds.isEmpty()) {
+      response.setResumeKey(ByteString.copyFrom(remainingBounds.getFirstBound(isReverse)));
+    }
+    if (hasSeriesLimit) {
+      response.setSeriesProgress(seriesProgress);
+    }
+    if (aggregator != null) {
+      response.setAggregate(aggregator.buildPage());
+    }
+    return response.build();
+  }
+
+  private byte[] getResumeKey() {
+    if (seriesBoundary != null) {
+      return seriesBoundary;
+    }
+    return isReverse ? lastKey.toByteArray() : lastKey.createSuccessor();
+  }
+
+  private Outcome readBounds(KeyBounds bounds) {
+    var scanSources = new ScanSources(sources, filter, isReverse, context);
+    Outcome outcome =
+        hasSeriesLimit
+            ? readEachSeries(scanSources, bounds)
+            : readRows(scanSources.openRows(bounds, maxRowCount), maxRowCount);
+    if (outcome == Outcome.BLOCKED) {
+      boolean hasRowLimit = maxRowCount != Integer.MAX_VALUE || hasSeriesLimit;
+      if (costBytes == 0
+          || (hasRowLimit && costBytes < MAX_REPEATED_COST_BYTES && !context.isAtLoadLimit())) {
+        context.throwIfBlocked();
+      }
+      context.clearPendingLoads();
+    }
+    return outcome;
+  }
+
+  /** The skip scan: reads the first rows of a series, and seeks to the next series. */
+  private Outcome readEachSeries(ScanSources scanSources, KeyBounds bounds) {
+    SeriesFinder finder = scanSources.openSeries(bounds, request.getSeriesPrefixLength());
+    do {
+      SourceCursor.Step step = finder.advance();
+      if (step != SourceCursor.Step.ENTRY) {
+        return step == SourceCursor.Step.END ? Outcome.END : Outcome.BLOCKED;
+      }
+      Outcome outcome = readSeries(scanSources, finder);
+      if (outcome == Outcome.BLOCKED) {
+        prefetchSeries(scanSources, finder);
+      }
+      if (outcome != Outcome.END) {
+        return outcome;
+      }
+      seriesBoundary = finder.getSeriesBounds().getFirstBound(!isReverse);
+      addCost(ROW_COST_BYTES + (long) SEARCH_COST_BYTES * finder.takeSearchCount(), 0);
+    } while (rowCount < maxRowCount && costBytes < maxCostBytes);
+    return Outcome.FULL;
+  }
+
+  /** Returns {@link Outcome#END} if the page needs no further row of the finder's series. */
+  private Outcome readSeries(ScanSources scanSources, SeriesFinder finder) {
+    ByteString series = UnsafeByteOperations.unsafeWrap(finder.getSeries());
+    int earlierCount =
+        series.equals(seriesProgress.getSeries()) ? Math.max(0, seriesProgress.getRowCount()) : 0;
+    int missingCount = request.getMaxSeriesRowCount() - earlierCount;
+    if (missingCount <= 0) {
+      return Outcome.END;
+    }
+    int previousRowCount = rowCount;
+    int allowedCount = Math.min(missingCount, maxRowCount - rowCount);
+    Outcome outcome =
+        readRows(
+            scanSources.openRows(finder.getSeriesBounds(), allowedCount), rowCount + allowedCount);
+    int addedCount = rowCount - previousRowCount;
+    if (addedCount > 0) {
+      seriesProgress =
+          SeriesProgress.newBuilder()
+              .setSeries(series)
+              .setRowCount(earlierCount + addedCount)
+              .build();
+    }
+    return addedCount == missingCount ? Outcome.END : outcome;
+  }
+
+  /** Starts the first loads of the following series, so that they overlap the present one. */
+  private void prefetchSeries(ScanSources scanSources, SeriesFinder finder) {
+    int seriesLimit = request.getMaxSeriesRowCount();
+    int seriesCount =
+        Math.min(MAX_PREFETCHED_SERIES_COUNT, (maxRowCount - rowCount - 1) / seriesLimit);
+    while (seriesCount-- > 0
+        && !context.isAtLoadLimit()
+        && finder.advance() == SourceCursor.Step.ENTRY) {
+      scanSources.openRows(finder.getSeriesBounds(), seriesLimit).advance();
+    }
+  }
+
+  /** Reads at least one row, and stops when the page has {@code endRowCount} of them. */
+  private Outcome readRows(SourceCursor rows, int endRowCount) {
+    do {
+      SourceCursor.Step step = rows.advance();
+      if (step == SourceCursor.Step.END) {
+        return Outcome.END;
+      }
+      if (step == SourceCursor.Step.BLOCKED) {
+        rows.prefetchInputs(Math.min(endRowCount - rowCount, MAX_PREFETCHED_ROW_COUNT));
+        return Outcome.BLOCKED;
+      }
+      if (rows.isDeletedRow()) {
+        reader.countSkippedRow();
+        addCost(ROW_COST_BYTES, 0);
+      } else if (!tryCopyPlainRows(rows, endRowCount - rowCount)) {
+        mergeRow(rows);
+        countUnreadRows(rows, endRowCount - rowCount);
+      }
+      lastKey.set(rows.key.getArray(), rows.key.getOffset(), rows.key.getLength());
+      seriesBoundary = null;
+    } while (rowCount < endRowCount && costBytes < maxCostBytes);
+    return Outcome.FULL;
+  }
+
+  /** A single row takes the usual path, which inspects only that row and not its whole block. */
+  private boolean tryCopyPlainRows(SourceCursor rows, int allowedCount) {
+    if (allowedCount == 1 || aggregator != null || !filter.returnsStoredRows()) {
+      return false;
+    }
+    long maxBytes = maxCostBytes - costBytes;
+    int affordableCount = (int) Math.min(allowedCount, 1 + maxBytes / ROW_COST_BYTES);
+    int previousLength = page.getLength();
+    int copiedCount =
+        rows.copyPlainRows(
+            new SourceCursor.PageRequest(page, filter, affordableCount, maxBytes), null);
+    rowCount += copiedCount;
+    addCost(Math.max(page.getLength() - previousLength, (long) ROW_COST_BYTES * copiedCount), 0);
+    return copiedCount > 0;
+  }
+
+  /** Outputs the current row, unless it has no selected cell. */
+  private void mergeRow(SourceCursor rows) {
+    long previousBytes = getOutputBytes();
+    Slice cells = reader.selectRow(rows, sources.loader(), filter, context);
+    long examinationCostBytes = ROW_COST_BYTES + reader.takeMergeCostBytes(filter);
+    if (cells != null) {
+      rowCount++;
+      if (aggregator == null) {
+        page.appendRow(rows.key, cells);
+      } else {
+        aggregator.addRow(rows.key, cells);
+        examinationCostBytes *= Math.max(1, aggregator.getInputCount() / 2);
+      }
+    }
+    addCost(
+        Math.max(getOutputBytes() - previousBytes, examinationCostBytes),
+        context.takeFilterCostBytes());
+  }
+
+  /** Lets a count take whole blocks from the indexes. */
+  private void countUnreadRows(SourceCursor rows, int allowedCount) {
+    if (aggregator != null && aggregator.isRowCount() && !isReverse) {
+      int unreadCount = rows.skipSelectedRows(filter, allowedCount, null);
+      if (unreadCount > 0) {
+        rowCount += unreadCount;
+        aggregator.addUnreadRows(unreadCount);
+        addCost(SEARCH_COST_BYTES, 0);
+      }
+    }
+  }
+
+  private long getOutputBytes() {
+    return aggregator == null ? page.getLength() : aggregator.estimateSizeBytes();
+  }
+
+  /** The time of filters, aggregates and skip scans is hard to predict, so they also check it. */
+  private void addCost(long rowCostBytes, long filterCostBytes) {
+    long timedBytes = filterCostBytes + (aggregator != null || hasSeriesLimit ? rowCostBytes : 0);
+    costBytes +=
+        rowCostBytes + (context.shouldYieldAfter(timedBytes) ? maxCostBytes : filterCostBytes);
+  }
+}
