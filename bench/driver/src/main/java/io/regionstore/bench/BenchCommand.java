@@ -1,6 +1,7 @@
 package io.regionstore.bench;
 
 import io.regionstore.client.ClientOptions;
+import io.regionstore.client.RegionStoreClient;
 import io.regionstore.commandsupport.ClientArguments;
 import io.regionstore.commandsupport.OutputArguments;
 import io.regionstore.rpc.Address;
@@ -21,6 +22,7 @@ import io.regionstore.workload.StampedeBenchmark;
 import io.regionstore.workload.StampedeOptions;
 import io.regionstore.workload.WorkloadBenchmark;
 import io.regionstore.workload.WorkloadOptions;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -69,6 +71,25 @@ public final class BenchCommand {
         gateway.address,
         output,
         driver -> new WorkloadBenchmark(driver, options, output::printProgress));
+  }
+
+  @Command(
+      name = "queries",
+      description = "Load a depot's history, then time and check the queries of dashboards on it.",
+      footer = "%nExample:%n  regionstore bench queries --vehicles 45 --days 100 --readings 500")
+  int runQueries(
+      @Mixin QueryBenchmark benchmark,
+      @Mixin ClientArguments cluster,
+      @Mixin OutputArguments output) {
+    try (var client =
+        RegionStoreClient.connect(
+            ClientOptions.forSeeds(cluster.getSeeds()).withCredential(cluster.loadCredential()))) {
+      List<QueryBenchmark.Result> results = benchmark.runQueries(client);
+      output.printTable(results);
+      return results.stream().allMatch(result -> result.violationCount() == 0)
+          ? ExitCode.OK
+          : ExitCode.SOFTWARE;
+    }
   }
 
   @Command(
