@@ -25,6 +25,20 @@ test('reads keys, ranges and limits', async () => {
   assert.deepEqual(await readKeys({prefixes: ['n', 'a'], limit: 2}), ['a', 'n1']);
 });
 
+test('queries the latest row and the row count of each series', async () => {
+  const runQuery = async query => {
+    const [preparedStatement] = await instance.prepareStatement(query);
+    const [rows] = await instance.executeQuery({preparedStatement});
+    return rows.map(row => `${row.get(0)}=${row.get(1)}`);
+  };
+  const source = "FROM `node-checks` WHERE _key >= 'm' AND _key < 'o'";
+  const rowNumber = 'ROW_NUMBER() OVER (PARTITION BY SUBSTR(_key, 1, 1) ORDER BY _key DESC)';
+  const latestRows = await runQuery(`SELECT _key, f['q'] ${source} QUALIFY ${rowNumber} = 1`);
+  assert.deepEqual(latestRows, ['n2=n2', 'm=m']);
+  const counts = await runQuery(`SELECT SUBSTR(_key, 1, 1), COUNT(*) ${source} GROUP BY 1`);
+  assert.deepEqual(counts, ['m=1', 'n=2']);
+});
+
 test('receives labels and duplicates', async () => {
   const filter = {interleave: [[{label: 'first'}], [{value: {strip: true}}, {label: 'second'}]]};
   const [row] = await table.row('a').get({filter});

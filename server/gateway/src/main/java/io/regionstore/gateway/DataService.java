@@ -6,32 +6,48 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.CheckAndMutateRowRequest;
 import com.google.bigtable.v2.CheckAndMutateRowResponse;
+import com.google.bigtable.v2.ExecuteQueryRequest;
+import com.google.bigtable.v2.ExecuteQueryResponse;
 import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.MutateRowResponse;
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.MutateRowsResponse;
 import com.google.bigtable.v2.PingAndWarmRequest;
 import com.google.bigtable.v2.PingAndWarmResponse;
+import com.google.bigtable.v2.PrepareQueryRequest;
+import com.google.bigtable.v2.PrepareQueryResponse;
+import com.google.bigtable.v2.ProtoSchema;
 import com.google.bigtable.v2.ReadModifyWriteRowRequest;
 import com.google.bigtable.v2.ReadModifyWriteRowResponse;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.ReadRowsResponse;
+import com.google.bigtable.v2.ResultSetMetadata;
 import com.google.bigtable.v2.SampleRowKeysRequest;
 import com.google.bigtable.v2.SampleRowKeysResponse;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Timestamp;
+import io.grpc.Context;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.regionstore.client.AsyncTable;
 import io.regionstore.client.Condition;
 import io.regionstore.client.GatewayClient;
 import io.regionstore.client.RowMutation;
+import io.regionstore.runtime.Futures;
 import java.util.concurrent.CompletableFuture;
 
 /** The service {@code google.bigtable.v2.Bigtable}. Inherited methods return UNIMPLEMENTED. */
 final class DataService extends BigtableGrpc.BigtableImplBase {
+  /** A prepared query never expires. This is the start of 2100. */
+  private static final Timestamp PLAN_EXPIRY =
+      Timestamp.newBuilder().setSeconds(4_102_444_800L).build();
+
+  private final SqlPlanCache plans;
   private final GatewayClient client;
   private final ReadResources readResources;
 
-  DataService(GatewayClient client, ReadResources readResources) {
+  DataService(GatewayClient client, ReadResources readResources, SqlPlanCache plans) {
+    this.plans = plans;
     this.client = client;
     this.readResources = readResources;
   }
@@ -47,6 +63,42 @@ final class DataService extends BigtableGrpc.BigtableImplBase {
     } catch (RuntimeException failure) {
       Calls.sendFailure(observer, failure);
     }
+  }
+
+  @Override
+  public void prepareQuery(
+      PrepareQueryRequest request, StreamObserver<PrepareQueryResponse> observer) {
+    Calls.sendResponse(
+        observer,
+        () ->
+            compileQuery(request.getInstanceName(), request.getQueryBytes())
+                .thenApply(
+                    plan ->
+                        PrepareQueryResponse.newBuilder()
+                            .setMetadata(
+                                ResultSetMetadata.newBuilder()
+                                    .setProtoSchema(
+                                        ProtoSchema.newBuilder().addAllColumns(plan.columns())))
+                            .setPreparedQuery(request.getQueryBytes())
+                            .setValidUntil(PLAN_EXPIRY)
+                            .build()));
+  }
+
+  @Override
+  public void executeQuery(
+      ExecuteQueryRequest request, StreamObserver<ExecuteQueryResponse> observer) {
+    new ExecuteQueryCall(readResources, (ServerCallStreamObserver<ExecuteQueryResponse>) observer)
+        .start(
+            Futures.invoke(
+                    () -> compileQuery(request.getInstanceName(), request.getPreparedQuery()))
+                .thenApplyAsync(
+                    plan -> new SqlResultReader(plan, getTableByName(plan.tableName()), request),
+                    Context.current().fixedContextExecutor(Runnable::run)));
+  }
+
+  private CompletableFuture<SqlPlan> compileQuery(String instanceName, ByteString query) {
+    ResourceNames.checkInstanceName(instanceName);
+    return plans.getOrCompile(query);
   }
 
   @Override
@@ -131,9 +183,13 @@ final class DataService extends BigtableGrpc.BigtableImplBase {
 
   /** Returns a view with the deadline of the current gRPC call. */
   private AsyncTable getTable(String resourceName) {
+    return getTableByName(ResourceNames.parseTableName(resourceName));
+  }
+
+  private AsyncTable getTableByName(String tableName) {
     AsyncTable table =
         client.getDelegatedTable(
-            ResourceNames.parseTableName(resourceName),
+            tableName,
             CallerInterceptor.getCurrentCaller(),
             new WriteShedder(readResources.memory()));
     return Calls.applyDeadline(table, AsyncTable::withDeadlineAfter);

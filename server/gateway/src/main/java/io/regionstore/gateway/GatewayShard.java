@@ -61,7 +61,7 @@ final class GatewayShard implements AutoCloseable {
             settings.get(GatewaySettings.CLIENT_TIMEOUT));
     for (ServerServiceDefinition service :
         List.of(
-            new DataService(client, readResources).bindService(),
+            new DataService(client, readResources, new SqlPlanCache(environment)).bindService(),
             new TableAdminService(client).bindService())) {
       for (var method : rejectionInterceptor.wrapService(service, interceptors).getMethods()) {
         methodsByName.put(method.getMethodDescriptor().getFullMethodName(), method);

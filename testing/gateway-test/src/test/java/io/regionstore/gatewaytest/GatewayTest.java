@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.BigtableGrpc.BigtableBlockingStub;
+import com.google.bigtable.v2.ExecuteQueryRequest;
 import com.google.bigtable.v2.FeatureFlags;
+import com.google.bigtable.v2.PartialResultSet;
 import com.google.bigtable.v2.PingAndWarmRequest;
 import com.google.bigtable.v2.PingAndWarmResponse;
 import com.google.bigtable.v2.ReadRowsRequest;
@@ -106,7 +108,7 @@ class GatewayTest {
   void servesGoogleNodeClient() throws Exception {
     try (var checks =
         ClientProcess.startNode(cluster, "testing/gateway-test/src/test/node/checks.js")) {
-      assertThat(checks.awaitSuccess()).contains("pass 8");
+      assertThat(checks.awaitSuccess()).contains("pass 9");
     }
   }
 
@@ -145,6 +147,44 @@ class GatewayTest {
       node.awaitSuccess();
     }
     assertThat(client.getAdmin().listRegions(FaultWorkload.TABLE_NAME)).hasSize(28);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT _key, f['q'] FROM %s QUALIFY ROW_NUMBER() OVER (PARTITION BY SUBSTR(_key, 1, 1) ORDER BY _key DESC) <= 3",
+        "SELECT SUBSTR(_key, 1, 1), COUNT(*) FROM %s GROUP BY 1, TIMESTAMP_TRUNC(_timestamp, DAY)"
+      })
+  void resumesAQueryAfterEachToken(String query) {
+    Table table = createTable("resumed" + query.length());
+    for (int key = 10; key < 40; key += 2) {
+      table.put(Integer.toString(key), "f", "q", "v".repeat(600_000));
+    }
+    var request =
+        ExecuteQueryRequest.newBuilder()
+            .setInstanceName("projects/p/instances/i")
+            .setPreparedQuery(ByteString.copyFromUtf8(query.formatted(table.getName())));
+    List<PartialResultSet> results = readResults(request);
+    assertThat(results).hasSizeGreaterThan(1);
+    for (int index = 0; index < results.size(); index++) {
+      assertThat(
+              joinBatches(readResults(request.setResumeToken(results.get(index).getResumeToken()))))
+          .isEqualTo(joinBatches(results.subList(index + 1, results.size())));
+    }
+  }
+
+  private static List<PartialResultSet> readResults(ExecuteQueryRequest.Builder request) {
+    var results = new ArrayList<PartialResultSet>();
+    createStub()
+        .executeQuery(request.build())
+        .forEachRemaining(response -> results.add(response.getResults()));
+    return results;
+  }
+
+  private static byte[] joinBatches(List<PartialResultSet> results) {
+    return ByteString.copyFrom(
+            results.stream().map(result -> result.getProtoRowsBatch().getBatchData()).toList())
+        .toByteArray();
   }
 
   @Test

@@ -27,11 +27,14 @@ import com.google.cloud.bigtable.data.v2.models.Row;
 import com.google.cloud.bigtable.data.v2.models.RowCell;
 import com.google.cloud.bigtable.data.v2.models.RowMutation;
 import com.google.cloud.bigtable.data.v2.models.TableId;
+import com.google.cloud.bigtable.data.v2.models.sql.ResultSet;
+import com.google.cloud.bigtable.data.v2.models.sql.SqlType;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -108,6 +111,58 @@ class JavaClientChecks {
     assertThat(readKeys(allKeys)).isEqualTo(keys);
     assertThat(readKeys(Query.create(table).limit(700))).isEqualTo(keys.subList(0, 700));
     assertThat(readKeys(Query.create(table).reversed(true))).isEqualTo(keys.reversed());
+  }
+
+  @Test
+  void queriesTheLatestRowsAndAggregatesOfEachSeries() {
+    for (String key : List.of("0401", "0402", "0501", "0503", "1000")) {
+      data.mutateRow(
+          RowMutation.create(table, key)
+              .setCell("f", "q", 60_000_000, "{\"v\":" + key.charAt(3) + "}"));
+    }
+    String source = " FROM `" + tableName + "` WHERE STARTS_WITH(_key, @depot) ";
+    try (ResultSet rows =
+        runQuery(
+            "SELECT _key, f['q'], g['q']"
+                + source
+                + "QUALIFY ROW_NUMBER() OVER (PARTITION BY SUBSTR(_key, 1, 2) ORDER BY _key DESC) <= 1")) {
+      for (String expectedKey : List.of("0503", "0402")) {
+        assertThat(rows.next()).isTrue();
+        assertThat(rows.getBytes("_key").toStringUtf8()).isEqualTo(expectedKey);
+        assertThat(rows.isNull(2)).isTrue();
+      }
+      assertThat(rows.next()).isFalse();
+    }
+    try (ResultSet groups =
+        runQuery(
+            "SELECT SUBSTR(_key, 1, 2) AS vehicle, TIMESTAMP_BUCKET(_timestamp, INTERVAL 25 SECOND), COUNT(*),"
+                + " AVG(CAST(JSON_VALUE(CAST(f['q'] AS STRING), '$.v') AS FLOAT64)),"
+                + " MAX_BY(CAST(JSON_VALUE(f['q'], '$.v') AS INT64), _timestamp)"
+                + source
+                + "AND _timestamp >= '1970-01-01T00:01:00Z' GROUP BY vehicle, 2")) {
+      assertThat(groups.next()).isTrue();
+      assertThat(groups.getBytes("vehicle").toStringUtf8()).isEqualTo("04");
+      assertThat(groups.getTimestamp(1).getEpochSecond()).isEqualTo(50);
+      assertThat(groups.getLong(2)).isEqualTo(2);
+      assertThat(groups.getDouble(3)).isEqualTo(1.5);
+      assertThat(groups.next()).isTrue();
+      assertThat(groups.getLong(4)).isEqualTo(3);
+      assertThat(groups.next()).isFalse();
+    }
+    try (ResultSet count = runQuery("SELECT COUNT(*)" + source + "AND _key > '09'")) {
+      assertThat(count.next()).isTrue();
+      assertThat(count.getLong(0)).isZero();
+    }
+    assertThatThrownBy(() -> runQuery("SELECT DISTINCT _key" + source))
+        .hasMessageContaining("is not supported");
+  }
+
+  private static ResultSet runQuery(String query) {
+    return data.executeQuery(
+        data.prepareStatement(query, Map.of("depot", SqlType.bytes()))
+            .bind()
+            .setBytesParam("depot", encodeText("0"))
+            .build());
   }
 
   @Test

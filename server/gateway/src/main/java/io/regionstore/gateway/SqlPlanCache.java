@@ -1,0 +1,70 @@
+package io.regionstore.gateway;
+
+import com.google.protobuf.ByteString;
+import io.regionstore.runtime.BackgroundQueue;
+import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.EventLoop;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.concurrent.CompletableFuture;
+import net.sf.jsqlparser.parser.CCJSqlParser;
+import net.sf.jsqlparser.parser.CCJSqlParserUtil;
+import net.sf.jsqlparser.parser.ParseException;
+import net.sf.jsqlparser.parser.TokenMgrException;
+import net.sf.jsqlparser.statement.Statements;
+import net.sf.jsqlparser.statement.select.PlainSelect;
+
+/**
+ * Compiles queries in the background, and keeps the latest plans. A prepared query is its text, so
+ * any gateway can execute it. Confined to the event loop.
+ */
+final class SqlPlanCache {
+  private static final int MAX_QUERY_BYTES = 4 << 10;
+  private static final int MAX_NESTING_DEPTH = 8;
+  private static final int MAX_PLAN_COUNT = 256;
+  private static final Duration PARSE_TIMEOUT = Duration.ofSeconds(5);
+
+  private final EventLoop loop;
+  private final BackgroundQueue queue;
+  private final LinkedHashMap<ByteString, CompletableFuture<SqlPlan>> plansByQuery =
+      new LinkedHashMap<>();
+
+  SqlPlanCache(Environment environment) {
+    loop = environment.getEventLoop();
+    queue = new BackgroundQueue(environment, "SQL queries");
+  }
+
+  CompletableFuture<SqlPlan> getOrCompile(ByteString query) {
+    if (query.isEmpty() || query.size() > MAX_QUERY_BYTES) {
+      throw Statuses.createInvalidArgument(
+          "expected a query, or a prepared query, of 1 to %d bytes, got %d"
+              .formatted(MAX_QUERY_BYTES, query.size()));
+    }
+    CompletableFuture<SqlPlan> plan = plansByQuery.get(query);
+    if (plan == null || plan.isCompletedExceptionally()) {
+      plan = queue.submitComputation(query.size(), () -> compileQuery(query.toStringUtf8()));
+    }
+    plansByQuery.putLast(ByteString.copyFrom(query.asReadOnlyByteBuffer()), plan);
+    if (plansByQuery.size() > MAX_PLAN_COUNT) {
+      plansByQuery.pollFirstEntry();
+    }
+    return plan;
+  }
+
+  private SqlPlan compileQuery(String query) {
+    Statuses.checkSupported(
+        CCJSqlParserUtil.getNestingDepth(query) <= MAX_NESTING_DEPTH,
+        "a query with more than %d nested parentheses".formatted(MAX_NESTING_DEPTH));
+    CCJSqlParser parser = CCJSqlParserUtil.newParser(query);
+    loop.execute(() -> loop.schedule(PARSE_TIMEOUT, () -> parser.interrupted = true));
+    try {
+      Statements statements = parser.Statements();
+      if (statements.size() == 1 && statements.get(0) instanceof PlainSelect select) {
+        return SqlCompiler.compileSelect(select);
+      }
+      throw Statuses.createUnimplemented("a query other than one SELECT");
+    } catch (ParseException | TokenMgrException | StackOverflowError malformed) {
+      throw Statuses.createInvalidArgument("cannot parse the query: " + malformed.getMessage());
+    }
+  }
+}
