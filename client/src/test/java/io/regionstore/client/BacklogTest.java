@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The operations that accumulate while their server is dead or their region is opening. */
@@ -103,6 +104,25 @@ class BacklogTest extends SimulatedClientTest {
     // A lookup omits the regions below its key, which follow one round trip later.
     assertThat(completedIndexes).filteredOn(index -> index % regionCount == 0).isSorted();
     assertThat(cluster.servers.get(1).writeRequests)
+        .allMatch(request -> request.length() < DataMethods.LARGE_WRITE_BYTES);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"120, 40, 60", "1, 500, 500"})
+  void combinesBatchesOnlyForServerWithBacklog(int latencyMillis, int minCount, int maxCount) {
+    writeRows(1);
+    network.delayMessages(
+        NetworkRule.matchReplies(DataMethods.WRITE), Duration.ofMillis(latencyMillis));
+    for (int index = 0; index < 1_000; index++) {
+      if (index == 500) {
+        firstServer.writeRequests.clear();
+      }
+      var _ = putValue(formatKey(index), "x".repeat(5 << 10));
+      runForMillis(2);
+    }
+
+    assertThat(firstServer.writeRequests)
+        .hasSizeBetween(minCount, maxCount)
         .allMatch(request -> request.length() < DataMethods.LARGE_WRITE_BYTES);
   }
 

@@ -41,6 +41,18 @@ public final class CallTracker {
     int writeCallCount;
     long lastWriteNanos;
     long lastWriteLatencyNanos;
+    long lastReadNanos;
+    long lastSmallWriteLatencyNanos;
+
+    /**
+     * While small writes queue at the server, fewer and larger requests raise its capacity, so that
+     * it catches up. See journal/backlog.md.
+     */
+    long getBacklogIntervalNanos() {
+      return writeCallCount > 1 && lastSmallWriteLatencyNanos > BACKLOG_LATENCY_NANOS
+          ? Math.min(MAX_BACKLOG_INTERVAL_NANOS, lastSmallWriteLatencyNanos / 6)
+          : 0;
+    }
 
     /**
      * Fewer requests relieve a network or server that is limited by their number. See
@@ -77,6 +89,8 @@ public final class CallTracker {
 
   private static final long MAX_WRITE_INTERVAL_NANOS = 16_000_000;
   private static final long CONGESTED_LATENCY_NANOS = 8_000_000;
+  private static final long BACKLOG_LATENCY_NANOS = 32_000_000;
+  private static final long MAX_BACKLOG_INTERVAL_NANOS = 24_000_000;
   private static final int MAX_UNPACED_WRITE_CALLS = 3;
 
   /** How long a reduced window outlives the last call to its server. */
@@ -120,6 +134,8 @@ public final class CallTracker {
     if (call.isWrite) {
       serverCalls.writeCallCount++;
       serverCalls.lastWriteNanos = nowNanos;
+    } else {
+      serverCalls.lastReadNanos = nowNanos;
     }
     SendQueue queue =
         serverCalls.queuesByKind.computeIfAbsent(
@@ -177,6 +193,24 @@ public final class CallTracker {
         ? 0
         : serverCalls.getWriteIntervalNanos()
             - context.timing.getElapsedNanos(serverCalls.lastWriteNanos);
+  }
+
+  /** Returns how long a request should wait for further operations because of a backlog. */
+  long getBacklogLingerNanos(Address server, boolean isWrite) {
+    ServerCalls serverCalls = callsByServer.get(server);
+    return serverCalls == null || serverCalls.getBacklogIntervalNanos() == 0
+        ? 0
+        : serverCalls.getBacklogIntervalNanos()
+            - context.timing.getElapsedNanos(
+                isWrite ? serverCalls.lastWriteNanos : serverCalls.lastReadNanos);
+  }
+
+  /** Returns the limit on the outstanding bytes of first, small writes to {@code server}. */
+  long getWriteWindowBytes(Address server) {
+    ServerCalls serverCalls = callsByServer.get(server);
+    SendQueue queue =
+        serverCalls == null ? null : serverCalls.queuesByKind.get(FIRST_WRITE_KINDS.get(0));
+    return queue == null ? SendWindow.INITIAL_LIMIT_BYTES : queue.window.getLimitBytes();
   }
 
   boolean hasQueuedCalls() {
@@ -310,6 +344,9 @@ public final class CallTracker {
   private void finishCall(ServerCalls serverCalls, SendQueue queue, Call<?> call, long sentNanos) {
     if (call.isWrite) {
       serverCalls.lastWriteLatencyNanos = context.timing.getElapsedNanos(sentNanos);
+      if (call.sizeBytes < DataMethods.LARGE_WRITE_BYTES && call.overloadDelay == null) {
+        serverCalls.lastSmallWriteLatencyNanos = serverCalls.lastWriteLatencyNanos;
+      }
     }
     if (call.overloadDelay == null) {
       queue.window.recordLatency(call, context.timing.getElapsedNanos(sentNanos));

@@ -10,10 +10,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToLongFunction;
 
 /**
- * Collects the operations of one turn of the event loop into bounded requests, per server.
+ * Collects the operations of one turn of the event loop into bounded requests, per server. A small
+ * request to a busy server first waits for further operations.
  *
  * <p>Retries get requests of their own, which a server can hold while their region is opening. They
  * are sent oldest first, and a backlog of small operations does not become a bulk request.
@@ -28,7 +28,9 @@ public final class RequestGrouper<O extends Operation> {
   public static final int MAX_REQUEST_BYTES = 512 << 10;
 
   /** Below {@link DataMethods#LARGE_WRITE_BYTES}, from which a request yields to newer ones. */
-  private static final int MAX_SMALL_RETRY_BYTES = DataMethods.LARGE_WRITE_BYTES / 2;
+  private static final int MAX_BACKLOG_REQUEST_BYTES = DataMethods.LARGE_WRITE_BYTES / 2;
+
+  private static final int MIN_REQUESTS_PER_WINDOW = 4;
 
   /** Below this size, a request's system calls cost more than its rows. */
   private static final int SMALL_REQUEST_BYTES = 4 << 10;
@@ -42,38 +44,30 @@ public final class RequestGrouper<O extends Operation> {
     final Schema schema;
     final List<O> operations = new ArrayList<>();
     int sizeBytes;
+    long maxBytes;
 
-    Group(Schema schema) {
+    Group(Schema schema, long maxBytes) {
+      this.maxBytes = maxBytes;
       this.schema = schema;
     }
   }
 
   private final EventLoop loop;
   private final RequestSender<O> sender;
-  private final ToLongFunction<Address> lingerNanosByServer;
+  private final CallTracker calls;
   private final int maxRequestBytes;
   private final Map<GroupKey, Group> openGroups = new LinkedHashMap<>();
   private List<Retry<O>> ungroupedRetries = new ArrayList<>();
 
-  public RequestGrouper(EventLoop loop, RequestSender<O> sender) {
-    this(loop, sender, server -> 0);
+  public RequestGrouper(TableRouter router, RequestSender<O> sender) {
+    this(router, sender, MAX_REQUEST_BYTES);
   }
 
-  /** A small request first waits for {@code lingerNanosByServer}, and takes further operations. */
-  public RequestGrouper(
-      EventLoop loop, RequestSender<O> sender, ToLongFunction<Address> lingerNanosByServer) {
-    this(loop, sender, lingerNanosByServer, MAX_REQUEST_BYTES);
-  }
-
-  public RequestGrouper(
-      EventLoop loop,
-      RequestSender<O> sender,
-      ToLongFunction<Address> lingerNanosByServer,
-      int maxRequestBytes) {
-    this.maxRequestBytes = maxRequestBytes;
-    this.lingerNanosByServer = lingerNanosByServer;
-    this.loop = loop;
+  public RequestGrouper(TableRouter router, RequestSender<O> sender, int maxRequestBytes) {
+    this.loop = router.context.loop;
+    this.calls = router.calls;
     this.sender = sender;
+    this.maxRequestBytes = maxRequestBytes;
   }
 
   public void add(Schema schema, Address server, O operation, int sizeBytes) {
@@ -108,11 +102,11 @@ public final class RequestGrouper<O extends Operation> {
                 : 0,
             isRetry,
             isRetry && !operation.wasSentAsBulk
-                ? Math.min(maxRequestBytes, MAX_SMALL_RETRY_BYTES)
+                ? Math.min(maxRequestBytes, MAX_BACKLOG_REQUEST_BYTES)
                 : maxRequestBytes);
     Group group = openGroups.get(key);
-    if (group == null || group.schema != schema || group.sizeBytes + sizeBytes > key.maxBytes) {
-      var newGroup = new Group(schema);
+    if (group == null || group.schema != schema || group.sizeBytes + sizeBytes > group.maxBytes) {
+      var newGroup = new Group(schema, key.maxBytes);
       openGroups.put(key, newGroup);
       loop.execute(() -> sendOrLinger(key, newGroup));
       group = newGroup;
@@ -122,8 +116,19 @@ public final class RequestGrouper<O extends Operation> {
   }
 
   private void sendOrLinger(GroupKey key, Group group) {
-    long lingerNanos =
-        group.sizeBytes < SMALL_REQUEST_BYTES ? lingerNanosByServer.applyAsLong(key.server()) : 0;
+    boolean isWrite = group.operations.get(0).isWrite();
+    long lingerNanos = calls.getBacklogLingerNanos(key.server(), isWrite);
+    if (lingerNanos > 0) {
+      // A window that holds few requests could not keep their latency near its target.
+      group.maxBytes =
+          Math.min(
+              Math.min(group.maxBytes, MAX_BACKLOG_REQUEST_BYTES),
+              calls.getWriteWindowBytes(key.server()) / MIN_REQUESTS_PER_WINDOW);
+      lingerNanos = group.sizeBytes < group.maxBytes ? lingerNanos : 0;
+    }
+    if (isWrite && group.sizeBytes < SMALL_REQUEST_BYTES) {
+      lingerNanos = Math.max(lingerNanos, calls.getWriteLingerNanos(key.server()));
+    }
     if (lingerNanos > 0) {
       loop.schedule(Duration.ofNanos(lingerNanos), () -> sendGroup(key, group));
     } else {

@@ -142,7 +142,7 @@ public final class MultiGet {
 
   private RequestGrouper<RowRead> getGrouper() {
     if (grouper == null) {
-      grouper = new RequestGrouper<>(router.context.loop, createSender(router));
+      grouper = new RequestGrouper<>(router, createSender(router));
     }
     return grouper;
   }

@@ -55,7 +55,7 @@ public final class MultiScan {
     groupers
         .computeIfAbsent(
             schema.encodeSelection(read.getSelection()),
-            unused -> new RequestGrouper<>(router.context.loop, sender))
+            unused -> new RequestGrouper<>(router, sender))
         .add(schema, owner, read, read.estimateSizeBytes());
   }
 

@@ -5,8 +5,8 @@ import io.regionstore.client.internal.core.Schema;
 import io.regionstore.client.internal.routing.Operation;
 import io.regionstore.client.internal.routing.RequestGrouper;
 import io.regionstore.client.internal.routing.RequestGrouper.RequestSender;
+import io.regionstore.client.internal.routing.TableRouter;
 import io.regionstore.rpc.Address;
-import io.regionstore.runtime.EventLoop;
 
 /**
  * Lets the unrelated small reads of one turn of the event loop share a request. Only a read's first
@@ -17,15 +17,15 @@ final class ReadCoalescer<O extends Operation> {
   /** About 30 gets or 15 scans. A larger request saves little more, and delays its first read. */
   private static final int MAX_REQUEST_BYTES = 16 << 10;
 
-  private final EventLoop loop;
+  private final TableRouter router;
   private final RequestSender<O> sender;
   private Selection selection = Selection.NEWEST;
 
   /** Takes only reads of {@link #selection}. */
   private RequestGrouper<O> grouper;
 
-  ReadCoalescer(EventLoop loop, RequestSender<O> sender) {
-    this.loop = loop;
+  ReadCoalescer(TableRouter router, RequestSender<O> sender) {
+    this.router = router;
     this.sender = sender;
     this.grouper = createGrouper();
   }
@@ -49,6 +49,6 @@ final class ReadCoalescer<O extends Operation> {
   }
 
   private RequestGrouper<O> createGrouper() {
-    return new RequestGrouper<>(loop, sender, server -> 0, MAX_REQUEST_BYTES);
+    return new RequestGrouper<>(router, sender, MAX_REQUEST_BYTES);
   }
 }

@@ -10,9 +10,9 @@ public final class TableReader {
 
   public TableReader(TableRouter router) {
     this.router = router;
-    this.getCoalescer = new ReadCoalescer<>(router.context.loop, MultiGet.createSender(router));
+    this.getCoalescer = new ReadCoalescer<>(router, MultiGet.createSender(router));
     this.scanCoalescer =
         new ReadCoalescer<>(
-            router.context.loop, new ScanSender(router, /* maxPageBytes= */ 0)::sendCoalescedReads);
+            router, new ScanSender(router, /* maxPageBytes= */ 0)::sendCoalescedReads);
   }
 }

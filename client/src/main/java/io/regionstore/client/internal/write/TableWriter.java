@@ -105,9 +105,7 @@ public final class TableWriter {
 
   public TableWriter(TableRouter router) {
     this.router = router;
-    this.grouper =
-        new RequestGrouper<>(
-            router.context.loop, this::sendRequest, router.calls::getWriteLingerNanos);
+    this.grouper = new RequestGrouper<>(router, this::sendRequest);
   }
 
   long getNowNanos() {
