@@ -13,8 +13,9 @@ A second tester showed that a running decommissioned server defeated this and ev
 
 **Measured.** On real processes with the default reserve, splits stopped after 4,002, with 31.7 MiB of it left. Gets, scans, `check` and a purge then succeeded. With a reserve of 2 MiB, they also did after moves and after range deletes.
 
-**What remains.** The master retries a rejected split, merge or move for 20 s, longer than the client's first attempts wait. So a tester's calls timed out with "no response". `namesFullDisksInErrorOfRejectedSplit` is its expected failure.
+**The error.** The master retried a rejected split, merge or move for 20 s, longer than the client's first attempts wait. So a tester's calls timed out with "no response".
+It now checks the space itself before the first attempt, and the client's error names the disks and has a definite outcome (`namesFullDisksInErrorOfRejectedSplit`).
 
-**Limits.** The probe reserves nothing. A range still waits if the remaining reserve disappears before its server notices, or if its commit is the first that a [full metadata memtable](unflushed-metadata-stops-purge.md) rejects.
+**Limits.** The probe reserves nothing. A range still waits if the remaining reserve disappears before its server notices.
 
 **Test.** `FullFileServersTest.servesReadsOfRangeWhoseCommitWouldHaveNoSpace` failed for all four operations before the fix, and `ignoresFreeSpaceOfDecommissionedServer` before the second.

@@ -13,7 +13,11 @@ After the fifth restart, splits and purges timed out, and `check` wrongly report
 
 **Measured.** On real processes, the split after each of 18 restarts, `check` and the purge succeeded, with 353 MiB still free.
 
-**What remains.** Spills cannot use the reserve file. Without space for them, a full memtable still stops commits, possibly before the reserve is exhausted.
-`purgesWithFullMetadataMemtableWithoutSpillSpace` is its expected failure.
+**Without space for spills,** a full memtable still stopped commits, because spills cannot use the reserve file. Now the master's probe rejects a split, merge, move or range delete from 85% of the limit,
+before its range goes offline. New tables and snapshots are rejected too, and the limit for all other commits doubles.
+Raising the limit only when a purge arrives failed: a client first describes the table, and that read waits behind the rejected commit.
+The memtables can thus take a fifth of the heap. `purgesWithFullMetadataMemtableWithoutSpillSpace` and `servesReadsOfRangeWhoseCommitCouldFillMetadataMemtable` test this, in the simulation only.
+
+**What remains.** A takeover writes each record three times, so the takeovers of a large catalog can fill the doubled limit too. `purgesAfterTakeoversHaveFilledDoubledMetadataMemtable` is its expected failure.
 
 **Tests.** `FullFileServersTest.commitsMoreThanMetadataMemtableLimitWithoutStoreFileSpace` and `reportsFullMetadataMemtableWithoutSpillSpace` failed before the fix.

@@ -16,9 +16,12 @@ public final class ClusterMethods {
   public static final RpcMethod<CommitRequest, CommitResponse> COMMIT =
       defineMethod(201, "Commit", CommitRequest.parser(), CommitResponse.parser());
 
-  /** Succeeds only on the active master, after a read barrier on its log. */
-  public static final RpcMethod<Empty, Empty> PROBE_MASTER =
-      defineMethod(202, "ProbeMaster", Empty.parser(), Empty.parser());
+  /**
+   * Succeeds only on the active master, after a read barrier on its log. If the request is true, it
+   * also needs the disk space for a commit.
+   */
+  public static final RpcMethod<BoolValue, Empty> PROBE_MASTER =
+      defineMethod(202, "ProbeMaster", BoolValue.parser(), Empty.parser());
 
   /** Returns once the master and each unfenced region server have read the stored policy. */
   public static final RpcMethod<Empty, Empty> PROPAGATE_POLICY =

@@ -119,7 +119,15 @@ final class ActiveMaster {
     List<MetadataStore> stores = List.of(store, metadataRegion.getRootStore());
     var references = new MetadataReferences(term, stores, fileService, logService);
     var repairer = new FileRepairer(term.getContext(), fileService, references);
-    regionAdmin = new RegionAdmin(term, store, monitor, reconciler, balancer, growthLimiter);
+    regionAdmin =
+        new RegionAdmin(
+            term,
+            store,
+            monitor,
+            reconciler,
+            balancer,
+            growthLimiter,
+            metadataRegion::checkSpaceForTransition);
     merges =
         new MergeCoordinator(
             term, store, monitor, reconciler, balancer, regionAdmin, growthLimiter);

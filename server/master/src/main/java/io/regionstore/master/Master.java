@@ -80,12 +80,16 @@ public final class Master implements Service {
     serveAfterActivation(ClusterMethods.COMMIT, ActiveMaster::commit);
     serveIfActive(
         ClusterMethods.PROBE_MASTER,
-        (master, _) ->
-            election.isHandingOver()
-                ? Futures.fail(ErrorCode.UNAVAILABLE, context.name() + " is handing over its term")
-                : master.probe());
+        (master, needsSpace) -> {
+          if (needsSpace.getValue()) {
+            master.metadataRegion.checkSpaceForTransition();
+          }
+          return election.isHandingOver()
+              ? Futures.fail(ErrorCode.UNAVAILABLE, context.name() + " is handing over its term")
+              : master.probe();
+        });
 
-    serveChange(
+    serveGrowingChange(
         AdminMethods.CREATE_TABLE, (master, request) -> master.tableAdmin.createTable(request));
     serveChange(
         AdminMethods.ALTER_TABLE, (master, request) -> master.tableAdmin.alterTable(request));
@@ -105,11 +109,11 @@ public final class Master implements Service {
         AdminMethods.MERGE_REGIONS, (master, request) -> master.merges.mergeRegions(request));
     serveIfActive(
         RegionLister.LIST_REGIONS, (master, request) -> master.regionLister.listRegions(request));
-    serveChange(
+    serveGrowingChange(
         AdminMethods.CREATE_SNAPSHOT,
         (master, request) ->
             master.snapshotAdmin.createSnapshot(request, SnapshotSummary.Cause.REQUEST));
-    serveChange(
+    serveGrowingChange(
         AdminMethods.CLONE_SNAPSHOT, (master, request) -> master.tableAdmin.cloneSnapshot(request));
     serveChange(
         AdminMethods.DROP_SNAPSHOT,
@@ -152,14 +156,15 @@ public final class Master implements Service {
 
   private void serveBackupMethods() {
     election.addActivationListener(master -> master.backupJobs.start(storageProvider));
-    serveChange(BackupMethods.START_JOB, (master, request) -> master.backupJobs.startJob(request));
+    serveGrowingChange(
+        BackupMethods.START_JOB, (master, request) -> master.backupJobs.startJob(request));
     serveChange(
         BackupMethods.CANCEL_JOB, (master, request) -> master.backupJobs.cancelJob(request));
     serveIfActive(BackupMethods.GET_JOB, (master, request) -> master.backupJobs.getJob(request));
     serveIfActive(BackupMethods.LIST_JOBS, (master, request) -> master.backupJobs.listJobs());
-    serveChange(
+    serveGrowingChange(
         BackupMethods.BEGIN_BACKUP, (master, request) -> master.backupAdmin.beginBackup(request));
-    serveChange(
+    serveGrowingChange(
         BackupMethods.BEGIN_RESTORE, (master, request) -> master.backupAdmin.beginRestore(request));
     serveIfActive(
         BackupMethods.ADD_RESTORE_REGIONS,
@@ -318,6 +323,19 @@ public final class Master implements Service {
                 election
                     .awaitActivation()
                     .thenCompose(_ -> invokeIfActive(method, handler, request)));
+  }
+
+  /** Rejects the change while the metadata region keeps its remaining memory for purges. */
+  private <Q extends Message, R> void serveGrowingChange(
+      RpcMethod<Q, R> method, BiFunction<ActiveMaster, Q, CompletableFuture<R>> handler) {
+    serveChange(
+        method,
+        (master, request) ->
+            master.metadataRegion.isNearLimitOnFullDisks()
+                ? Futures.fail(
+                    ErrorCode.UNAVAILABLE,
+                    "the file servers' disks are too full for a flush of the metadata region")
+                : handler.apply(master, request));
   }
 
   private <Q extends Message, R> void serveChange(

@@ -1,11 +1,11 @@
 package io.regionstore.regionserver;
 
+import com.google.protobuf.BoolValue;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.metadata.MasterRegistry;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.CommitRequest;
 import io.regionstore.protocol.CommitResponse;
-import io.regionstore.protocol.Empty;
 import io.regionstore.region.commit.MetadataCommitter;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.RpcMethod;
@@ -79,7 +79,12 @@ public final class MasterConnection implements MetadataCommitter {
 
   @Override
   public CompletableFuture<Void> probe() {
-    return call(ClusterMethods.PROBE_MASTER, Empty.getDefaultInstance()).thenAccept(_ -> {});
+    return call(ClusterMethods.PROBE_MASTER, BoolValue.of(false)).thenAccept(_ -> {});
+  }
+
+  @Override
+  public CompletableFuture<Void> probeForTransition() {
+    return call(ClusterMethods.PROBE_MASTER, BoolValue.of(true)).thenAccept(_ -> {});
   }
 
   private void lookUpMaster() {

@@ -106,6 +106,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RegionHost {
   private final HostContext host;
+  private final WriteAdmission admission;
   private final RequestScheduler scheduler;
   private final TimeoutExtensionRequester announcer;
   private final ReadHandler readHandler;
@@ -158,7 +159,7 @@ public final class RegionHost {
     var heldRequests = new HeldRequests(process.environment().getEventLoop());
     var router = new RequestRouter(host, process.address(), heldRequests);
     var spillSpace = new SpillSpace(fileService, cluster);
-    var admission = new WriteAdmission(host, spillSpace);
+    admission = new WriteAdmission(host, spillSpace);
     var applier = new RowApplier(host, admission);
     scheduler =
         new RequestScheduler(
@@ -267,6 +268,10 @@ public final class RegionHost {
    */
   public CompletableFuture<Void> openRegions(List<RegionRecord> records) {
     return opener.openRegions(records).thenRun(() -> records.forEach(this::checkIsHosted));
+  }
+
+  public WriteAdmission getAdmission() {
+    return admission;
   }
 
   public LogShipper getShipper() {

@@ -71,6 +71,9 @@ public final class CheckScheduler {
     isRunning = true;
     runningRequests.addAll(queuedRequests);
     queuedRequests.clear();
+    if (metadataRegion.isNearLimitOnFullDisks()) {
+      reportStall(describeFlushStall(store.getStallDuration()));
+    }
     CompletableFuture<CheckReport> report = Futures.invoke(check);
     PeriodicTasks.repeatAtInterval(
         store.getTerm().getLoop(),

@@ -26,9 +26,12 @@ import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.protocol.WriteRequest;
+import io.regionstore.protocol.WriteResponse;
 import io.regionstore.region.RegionHost;
+import io.regionstore.region.commit.CommitQueue;
 import io.regionstore.region.core.ProcessBudgets;
 import io.regionstore.region.core.RegionSettings;
+import io.regionstore.region.core.WriteAdmission;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Settings;
@@ -70,6 +73,9 @@ public final class MetadataRegion implements MetadataStorage {
   /** Smaller files load sooner in one scan than after the search for split keys. */
   private static final int MIN_CONCURRENT_PAGE_COUNT = 4;
 
+  /** Leaves room for purges and takeovers while full disks prevent the flush. */
+  private static final int FULL_DISK_LIMIT_FACTOR = 2;
+
   public static final TableSchema SCHEMA =
       TableSchema.newBuilder()
           .setTableId(TABLE_ID)
@@ -84,7 +90,9 @@ public final class MetadataRegion implements MetadataStorage {
   private final MasterTerm term;
   private final WriteAheadLog log;
   private final MetadataStore rootStore;
+  private final FileService fileService;
   private final RegionHost host;
+
   private ObjLongConsumer<ByteWriter> durableEntryListener = (_, _) -> {};
   private boolean isWriteRejected;
 
@@ -97,6 +105,7 @@ public final class MetadataRegion implements MetadataStorage {
     this.term = term;
     this.log = log;
     this.rootStore = rootStore;
+    this.fileService = fileService;
     host =
         new RegionHost(
             adjustSettings(term),
@@ -148,6 +157,22 @@ public final class MetadataRegion implements MetadataStorage {
     return log.getStallDuration();
   }
 
+  /**
+   * Throws {@code UNAVAILABLE} if full disks could make a commit wait while its range is offline,
+   * or if it could take the space that a purge needs.
+   */
+  public void checkSpaceForTransition() {
+    if (fileService.lacksRegionLogSpace() || isNearLimitOnFullDisks()) {
+      throw CommitQueue.createFullDiskError();
+    }
+  }
+
+  /** Returns whether the memtables are nearly full, and full disks may prevent their flush. */
+  public boolean isNearLimitOnFullDisks() {
+    return host.getAdmission().checkHostForYieldingWrite() != null
+        && fileService.lacksStoreFileSpace();
+  }
+
   /** Returns whether the last write attempt was rejected, and the log is not the cause. */
   public boolean isAwaitingFlush() {
     return isWriteRejected && log.getPendingBytes() == 0;
@@ -172,7 +197,7 @@ public final class MetadataRegion implements MetadataStorage {
         new WriteRequest(TABLE_ID, SCHEMA.getVersion(), entries.getArray(), entries.getLength());
     return term.retry(
         () ->
-            host.writeImmediately(request)
+            attemptWrite(request)
                 .thenAccept(
                     response -> {
                       isWriteRejected = response.getRejectionsCount() > 0;
@@ -216,6 +241,12 @@ public final class MetadataRegion implements MetadataStorage {
             .withValue(RegionSettings.FLUSH_SIZE, Long.toString(flushSizeBytes))
             .withValue(RegionSettings.LOG_MAX_SIZE, Long.toString(logMaxSizeBytes))
             .withValue(StorageSettings.BLOCK_CACHE_SIZE, Long.toString(cacheBytes)));
+  }
+
+  private CompletableFuture<WriteResponse> attemptWrite(WriteRequest request) {
+    WriteAdmission admission = host.getAdmission();
+    admission.setLimitFactor(isNearLimitOnFullDisks() ? FULL_DISK_LIMIT_FACTOR : 1);
+    return host.writeImmediately(request);
   }
 
   private boolean hasManyPages() {

@@ -50,13 +50,17 @@ public final class RegionAdmin {
   private final Balancer balancer;
   private final GrowthLimiter growthLimiter;
 
+  /** Throws if the disks are too full for a split, merge or move. */
+  private final Runnable spaceCheck;
+
   public RegionAdmin(
       MasterTerm term,
       MetadataStore store,
       ServerMonitor monitor,
       Reconciler reconciler,
       Balancer balancer,
-      GrowthLimiter growthLimiter) {
+      GrowthLimiter growthLimiter,
+      Runnable spaceCheck) {
     this.term = term;
     this.store = store;
     this.state = store.getState();
@@ -64,6 +68,7 @@ public final class RegionAdmin {
     this.reconciler = reconciler;
     this.balancer = balancer;
     this.growthLimiter = growthLimiter;
+    this.spaceCheck = spaceCheck;
   }
 
   /** Completes once every region of the table serves. */
@@ -124,9 +129,14 @@ public final class RegionAdmin {
         .thenApply(_ -> Empty.getDefaultInstance());
   }
 
-  /** Repeats {@code attempt} after transient failures, and then waits for the cluster map. */
+  /**
+   * Repeats {@code attempt} after transient failures, and then waits for the cluster map. On full
+   * disks it throws before any attempt, so that the caller learns the cause and that nothing has
+   * changed.
+   */
   CompletableFuture<Empty> runToCompletion(
       Function<EffectTracker, CompletableFuture<Void>> attempt) {
+    spaceCheck.run();
     return EffectTracker.runRequest(
             effects ->
                 term.retryFor(RETRY_TIMEOUT, () -> attempt.apply(effects))

@@ -2,6 +2,7 @@ package io.regionstore.master.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.BoolValue;
 import io.regionstore.master.TestCluster;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.Empty;
@@ -87,7 +88,7 @@ class PolicyPropagatorTest {
     failingNames.addAll(Set.of("master-0", "master-1"));
     cluster.getActiveMaster().kill();
     CompletableFuture<Empty> probe =
-        cluster.startCall(ClusterMethods.PROBE_MASTER, Empty.getDefaultInstance());
+        cluster.startCall(ClusterMethods.PROBE_MASTER, BoolValue.of(false));
     cluster.simulation.runFor(Duration.ofSeconds(30));
     assertThat(probe).isNotDone();
 

@@ -83,12 +83,15 @@ public final class CommitQueue {
    * one also fails once only the master's reserve is left, which any commit could exhaust.
    */
   public CompletableFuture<Void> probe() {
-    if (fileService.lacksRegionLogSpace()) {
-      return Futures.fail(
-          ErrorCode.UNAVAILABLE,
-          "the file servers' disks are too full for a split, merge, move or range delete");
-    }
-    return committer.probe();
+    return fileService.lacksRegionLogSpace()
+        ? CompletableFuture.failedFuture(createFullDiskError())
+        : committer.probeForTransition();
+  }
+
+  public static StoreException createFullDiskError() {
+    return new StoreException(
+        ErrorCode.UNAVAILABLE,
+        "the file servers' disks are too full for a split, merge, move or range delete");
   }
 
   /** Omits the space check of {@link #probe}: a takeover would commit more than the drain does. */

@@ -11,4 +11,9 @@ public interface MetadataCommitter {
 
   /** Succeeds if a commit would get a response now. */
   CompletableFuture<Void> probe();
+
+  /** As {@link #probe}, and fails if full disks could delay a commit. */
+  default CompletableFuture<Void> probeForTransition() {
+    return probe();
+  }
 }

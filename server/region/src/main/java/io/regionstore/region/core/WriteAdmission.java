@@ -32,6 +32,7 @@ public final class WriteAdmission {
   private final long maxLogBytes;
   private final int maxFileCount;
   private long maxOperationTimeNanos;
+  private int limitFactor = 1;
 
   public WriteAdmission(HostContext host, SpillSpace spillSpace) {
     this.host = host;
@@ -77,7 +78,12 @@ public final class WriteAdmission {
 
   /** Returns why the host takes no write now, or null. */
   public @Nullable Rejection checkHost() {
-    return checkLimits(1);
+    return checkLimits(limitFactor);
+  }
+
+  /** Multiplies the limits of {@link #checkHost} on the memtables and the log. */
+  public void setLimitFactor(int limitFactor) {
+    this.limitFactor = limitFactor;
   }
 
   /** As {@link #checkHost}, for bulk writes that must leave a reserve to small ones. */

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.client.AsyncTable;
+import io.regionstore.client.OutcomeUnknownException;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.RowUpdate;
 import io.regionstore.client.Scan;
@@ -569,12 +570,53 @@ class FullFileServersTest {
   }
 
   @Test
-  @Tag("expected-failure")
   void purgesWithFullMetadataMemtableWithoutSpillSpace() {
+    for (int index = 0; index < 15; index++) {
+      script.splitAt(createLongKey(index));
+    }
+    Node owner = script.findOwner("first");
     fillMetadataMemtableWithoutSpillSpace();
+    // The takeover of these regions exceeds the ordinary limit.
+    owner.getProcess().kill();
+    runWithoutFreeSpace(Duration.ofSeconds(5));
+    assertThatThrownBy(
+            () ->
+                script.await(
+                    script.admin.createTable(TableDefinition.create("new").withFamily(FAMILY))))
+        .hasMessageContaining("too full for a flush of the metadata region");
+
+    script.await(script.admin.dropTable(TABLE, UndoMode.PURGE));
+
+    assertThatThrownBy(() -> script.get("first")).hasMessageContaining("does not exist");
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void purgesAfterTakeoversHaveFilledDoubledMetadataMemtable() {
+    fillMetadataMemtableWithoutSpillSpace();
+    script.cluster.getNodes(Node.Role.REGION_SERVER).forEach(node -> node.getProcess().kill());
+    script.cluster.getNodes(Node.Role.REGION_SERVER).forEach(Node::start);
+    runWithoutFreeSpace(Duration.ofSeconds(5));
 
     assertThatThrownBy(() -> script.await(script.admin.dropTable(TABLE, UndoMode.PURGE)))
         .hasMessageContaining("timed out");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void servesReadsOfRangeWhoseCommitCouldFillMetadataMemtable(boolean isSplit) {
+    fillMetadataMemtableWithoutSpillSpace();
+
+    CompletableFuture<?> request =
+        isSplit
+            ? script.admin.splitRegion(TABLE, "g".getBytes(UTF_8))
+            : script.table.deleteRange("a", "g");
+    runWithoutFreeSpace(Duration.ofSeconds(2));
+
+    assertThat(request).isNotDone();
+    assertThat(script.simulation.await(script.table.get("first"), Duration.ofSeconds(2)))
+        .isPresent();
+    assertThat(script.scanValues("other")).isEmpty();
   }
 
   @ParameterizedTest
@@ -649,14 +691,14 @@ class FullFileServersTest {
   }
 
   @Test
-  @Tag("expected-failure")
   void namesFullDisksInErrorOfRejectedSplit() {
     fillDisksWithoutReserve();
     setFreeBytes(1536 << 10);
     script.simulation.runFor(Duration.ofSeconds(2));
 
     assertThatThrownBy(() -> script.await(script.admin.splitRegion(TABLE, "g".getBytes(UTF_8))))
-        .hasMessageContaining("no response");
+        .isNotInstanceOf(OutcomeUnknownException.class)
+        .hasMessageContaining("disks are too full for a split");
   }
 
   private void restartMastersWithSmallMemtable() {
