@@ -42,7 +42,7 @@ public final class RegionSettings {
   public static final Setting<Long> FOLLOWER_BACKLOG =
       Setting.ofSize(
           "region.follower-backlog",
-          "64MiB",
+          "128MiB",
           "The rows of one server that a follower keeps unsorted until a takeover. A smaller size shortens the takeover, and costs CPU time for each further row.");
 
   public static final Setting<Integer> MAX_FILE_COUNT =

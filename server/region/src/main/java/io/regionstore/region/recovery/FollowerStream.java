@@ -185,7 +185,7 @@ final class FollowerStream {
     return request.build();
   }
 
-  private void close(String reason) {
+  void close(String reason) {
     if (!isClosed) {
       LOGGER.info("Stopped shipping rows to serverId={}: {}", follower.getServerId(), reason);
       isClosed = true;

@@ -27,7 +27,7 @@ public final class LogFollower {
   private static final Duration COPY_TIMEOUT = FollowerStream.KEEPALIVE_INTERVAL.multipliedBy(4);
 
   /** Below the shares of the memtable memory at which writes yield and replays spill. */
-  private static final double MAX_MEMORY_SHARE = 0.8;
+  private static final double MAX_MEMTABLE_SHARE = 0.8;
 
   private final HostContext host;
   private final long maxBacklogBytes;
@@ -38,8 +38,7 @@ public final class LogFollower {
   public LogFollower(HostContext host) {
     this.host = host;
     maxBacklogBytes = host.getShardLimitBytes(host.settings().get(RegionSettings.FOLLOWER_BACKLOG));
-    maxMemoryBytes =
-        (long) (MAX_MEMORY_SHARE * host.settings().get(RegionSettings.MEMTABLE_MEMORY));
+    maxMemoryBytes = host.settings().get(RegionSettings.MEMTABLE_MEMORY);
   }
 
   public void start() {
@@ -131,7 +130,9 @@ public final class LogFollower {
   }
 
   private boolean isMemoryExceeded() {
-    return host.engine().getMemtableBytes() + getPendingBytes() > maxMemoryBytes;
+    long memtableBytes = host.engine().getMemtableBytes();
+    return memtableBytes > MAX_MEMTABLE_SHARE * maxMemoryBytes
+        || memtableBytes + getPendingBytes() > maxMemoryBytes;
   }
 
   private void dropCopy(long logId) {

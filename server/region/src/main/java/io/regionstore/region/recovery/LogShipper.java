@@ -94,6 +94,7 @@ public final class LogShipper {
       // A region has opened since the last update.
       updateRoutes(lsn - 1);
       if (!tryRouteRows(header.tableId(), entry, length)) {
+        streams.forEach(stream -> stream.close("it would lack lsn=" + lsn));
         throw new IllegalStateException("lsn=%d has a row of no hosted region".formatted(lsn));
       }
     }

@@ -13,6 +13,7 @@ import io.regionstore.faulttest.simulation.ScriptedCluster;
 import io.regionstore.fileservice.FileMethods;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.ShipRowsRequest;
+import io.regionstore.region.core.RegionSettings;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.simulation.NetworkRule;
@@ -271,6 +272,30 @@ class LogFollowerTest {
 
   private CompletableFuture<?> setRetention(Retention rule) {
     return script.admin.alterTable(TABLE, List.of(new TableChange.SetRetention(FAMILY, rule)));
+  }
+
+  @Test
+  void dropsCopyThatExceedsMemtableMemory() {
+    startCluster(Map.of());
+    for (Node node : listLiveServers()) {
+      if (!node.equals(owner)) {
+        node.getProcess().kill();
+        node.overrideSetting(RegionSettings.MEMTABLE_MEMORY, "256KiB");
+        node.start();
+      }
+    }
+    shipRows();
+    writeAndShipRows();
+    assertThat(sumMetric("follower.backlog.bytes")).isPositive();
+
+    script.put("large", "x".repeat(300 << 10));
+    writeAndShipRows();
+    assertThat(sumMetric("follower.backlog.bytes")).isLessThan(256 << 10);
+    owner.getProcess().kill();
+
+    assertExpectedRows();
+    assertThat(script.get("large").orElseThrow()).hasSize(300 << 10);
+    assertThat(countRegionsOpenedFromCopies()).isZero();
   }
 
   @Test
