@@ -276,7 +276,7 @@ class LogFollowerTest {
 
   @Test
   void dropsCopyThatExceedsMemtableMemory() {
-    startCluster(Map.of());
+    startCluster(Map.of("region.flush-size", "4MiB"));
     for (Node node : listLiveServers()) {
       if (!node.equals(owner)) {
         node.getProcess().kill();
