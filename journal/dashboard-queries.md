@@ -19,3 +19,27 @@ client. A time range read the whole table, and a get loaded the key filter of ev
   starts only loads of at least 24 expected blocks.
 - Block statistics were first collected where the file writer receives a row. The columnar writer buffers rows, so they
   must be collected where a block receives it.
+- A count first stopped reading ahead after any block that it had counted from the index. With 50 rows per series and
+  file, its first run took 5.5 s, where a full scan took 1.6 s. Only a skip of 48 blocks does so now: 0.47 s.
+- The model tests found that such a skip took the end of a decoded range of a columnar block for the end of the block.
+
+## Figures
+
+Medians of `bench queries` in ms, on 500,000 rows in one region with a 32 MiB block cache. The cluster and the client
+shared 2 cores with other work, and the JVMs were not warm, so only ratios within a column are of use. Each column is
+one run, and no earlier build was compared.
+
+| query | 2,000 vehicles, 5 days | 10 vehicles, 100 days, before the count's correction |
+| --- | --- | --- |
+| Latest rows | 74 | 6 |
+| Empty time range | 4.7 | 1.2 |
+| Full scan | 1,174 | 1,263 |
+| Scan of one day | 287 | 27 |
+| Aggregate of one day | 340 | 66 |
+| Count | 320 | 13 |
+
+An aggregate of a JSON field saves the transfer, but takes longer than fetching the rows over loopback without parsing
+them. The suspect, not profiled, is one JSON parser per cell.
+
+On 12 undisturbed cores, with 10 vehicles, 100 days and 1,000,000 rows, the same queries took 2.0, 0.8, 2,008, 20, 15
+and 97 ms. A run there with 2,000 vehicles, 2,000,000 rows and 15 repeats did not finish within its limit of 60 s.

@@ -62,7 +62,7 @@ public final class FileCursor extends SourceCursor {
   /** How many blocks after the current one are known to be cached or being loaded. */
   private int prefetchedBlockCount;
 
-  /** Whether {@link #skipSelectedRows} has skipped the block before the next one. */
+  /** Whether {@link #skipSelectedRows} has skipped many blocks before the next one. */
   private boolean hasCountedBlocks;
 
   @SuppressWarnings("UnusedVariable")
@@ -190,7 +190,10 @@ public final class FileCursor extends SourceCursor {
       }
       totalCount += rowCount;
     } while (rowCount > 0);
-    if (totalCount > 0) {
+    // Short skips, between interleaved files, cost less to read through than to miss after.
+    int skippedBlockCount = Math.ceilDiv(totalCount, rowsPerBlock);
+    prefetchedBlockCount = Math.max(0, prefetchedBlockCount - skippedBlockCount);
+    if (skippedBlockCount >= MAX_READ_AHEAD_BLOCK_COUNT) {
       hasCountedBlocks = true;
       endSequentialRead();
     }
