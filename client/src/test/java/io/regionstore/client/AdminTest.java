@@ -98,7 +98,7 @@ class AdminTest extends SimulatedClientTest {
             request -> {
               requests.add(request);
               return Futures.sleep(context.environment().getEventLoop(), Duration.ofMinutes(3))
-                  .thenApply(unused -> Empty.getDefaultInstance());
+                  .thenApply(_ -> Empty.getDefaultInstance());
             });
     await(admin.compactTable("vehicles"));
     assertThat(requests).hasSize(1);
@@ -120,9 +120,9 @@ class AdminTest extends SimulatedClientTest {
         .transport()
         .serve(
             AdminMethods.CHECK,
-            request ->
+            _ ->
                 Futures.sleep(context.environment().getEventLoop(), Duration.ofSeconds(5))
-                    .thenCompose(unused -> Futures.fail(code, "no quorum")));
+                    .thenCompose(_ -> Futures.fail(code, "no quorum")));
     assertThatThrownBy(() -> awaitWithinMillis(admin.checkCluster(), 45_000))
         .isInstanceOf(RequestRefusedException.class)
         .hasMessageContainingAll("timed out", "no quorum");
@@ -133,7 +133,7 @@ class AdminTest extends SimulatedClientTest {
     cluster.masterAddress = "";
     firstServer.serve(
         AdminMethods.LIST_NODE_WAITS,
-        unused -> NodeWaitList.newBuilder().addDescriptions("a wait").build());
+        _ -> NodeWaitList.newBuilder().addDescriptions("a wait").build());
     CheckResult result = awaitWithinMillis(admin.checkCluster(), 6_000);
     assertThat(result.violations()).startsWith("AVAILABLE: a wait");
     assertThat(
@@ -146,11 +146,10 @@ class AdminTest extends SimulatedClientTest {
   void checkAddsWaitForAbsentNodeToReportOfMaster() {
     firstServer.serve(
         AdminMethods.CHECK,
-        unused ->
-            CheckReport.newBuilder().addViolations("TILING: a gap").setGarbageFiles(7).build());
+        _ -> CheckReport.newBuilder().addViolations("TILING: a gap").setGarbageFiles(7).build());
     firstServer.serve(
         AdminMethods.LIST_NODE_WAITS,
-        unused -> NodeWaitList.newBuilder().addDescriptions("a wait").build());
+        _ -> NodeWaitList.newBuilder().addDescriptions("a wait").build());
     assertThat(await(admin.checkCluster()))
         .isEqualTo(
             new CheckResult(
