@@ -4,6 +4,8 @@ import io.regionstore.regionserver.ShardedRegionServer;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Service;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -15,6 +17,9 @@ record ProcessWarmup(
     Service service, EventLoop loop, boolean isRequestWarmupEnabled, Runnable failoverWarmup) {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProcessWarmup.class);
   private static final Duration READINESS_CHECK_INTERVAL = Duration.ofMillis(200);
+
+  private static final Duration COMPILER_CHECK_INTERVAL = Duration.ofMillis(500);
+  private static final int MAX_COMPILER_CHECK_COUNT = 12;
 
   /** The optimizing compiler takes a method after 5,000 to 15,000 calls. */
   private static final int REQUEST_ROUND_COUNT = 6;
@@ -48,9 +53,25 @@ record ProcessWarmup(
     runFailoverWarmup();
     if (isRequestWarmupEnabled) {
       // Real requests of any kind need the compiler and the CPU time more.
-      IntStream.range(0, REQUEST_ROUND_COUNT)
+      IntStream.range(0, AotCache.isInUse() ? 1 : REQUEST_ROUND_COUNT)
           .takeWhile(_ -> !regionServer.hasServedLoad())
           .forEach(SampleWorkload::runSimulatedRound);
+    }
+    waitUntilCompilersAreIdle();
+  }
+
+  /** The JVM compiles the methods of an {@link AotCache} once their classes are initialized. */
+  private void waitUntilCompilersAreIdle() {
+    CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
+    for (int checkCount = 0;
+        compilers != null && checkCount < MAX_COMPILER_CHECK_COUNT;
+        checkCount++) {
+      long startMillis = compilers.getTotalCompilationTime();
+      Futures.invokeOn(loop, () -> Futures.sleep(loop, COMPILER_CHECK_INTERVAL)).join();
+      if (compilers.getTotalCompilationTime() - startMillis
+          < COMPILER_CHECK_INTERVAL.toMillis() / 4) {
+        return;
+      }
     }
   }
 

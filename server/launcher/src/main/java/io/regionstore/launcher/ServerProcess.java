@@ -149,9 +149,7 @@ public final class ServerProcess {
         configuration.role(),
         configuration.name(),
         configuration.address());
-    if (configuration.role().hostsRegions()
-        && settings.get(ServerSettings.WARMUP_ENABLED)
-        && !AotCache.isInUse()) {
+    if (configuration.role().hostsRegions() && settings.get(ServerSettings.WARMUP_ENABLED)) {
       new ProcessWarmup(
               service,
               loop,

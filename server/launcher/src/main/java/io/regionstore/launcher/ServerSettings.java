@@ -56,7 +56,7 @@ public final class ServerSettings {
           "server.warmup-enabled",
           "true",
           "Whether a master or region server runs its failover code on generated data after its"
-              + " start, if it has no ahead-of-time cache. That takes about 2 s of CPU time, and shortens its first failover.");
+              + " start. That takes about 2 s of CPU time, and shortens its first failover.");
   public static final Setting<Boolean> REQUEST_WARMUP_ENABLED =
       Setting.ofBoolean(
           "server.request-warmup-enabled",
