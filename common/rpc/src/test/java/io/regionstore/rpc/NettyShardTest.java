@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -67,6 +68,29 @@ class NettyShardTest {
             .join();
 
     assertThat(responses).hasSize(100).containsOnly(Int32Value.of(expectedShardIndex));
+  }
+
+  @Test
+  void respondsToLivenessProbeWhileEventLoopIsBlocked() {
+    server.serveLivenessProbes();
+    server.listen(address);
+    Supplier<Boolean> probe =
+        () ->
+            Futures.invokeOn(
+                    client.getEnvironment().getEventLoop(),
+                    () ->
+                        LivenessProbe.sendProbe(
+                            client.getTransport(), address, Duration.ofSeconds(50)))
+                .join();
+    assertThat(probe.get()).isTrue();
+    var release = new CompletableFuture<Void>();
+    server.getEnvironment().getEventLoop().execute(release::join);
+
+    try {
+      assertThat(probe.get()).isTrue();
+    } finally {
+      release.complete(null);
+    }
   }
 
   private int findCurrentShardIndex() {

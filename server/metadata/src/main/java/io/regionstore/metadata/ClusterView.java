@@ -18,6 +18,9 @@ public interface ClusterView {
    */
   @Nullable RegionLocation findLocation(long tableId, ByteString key, boolean isReverse);
 
+  /** Takes the new location of a region that this host has just handed over. */
+  default void recordMove(RegionLocation location) {}
+
   long getClusterTimeMicros();
 
   ClusterTimes getClusterTimes();

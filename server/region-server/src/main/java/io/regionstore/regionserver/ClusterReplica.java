@@ -79,6 +79,11 @@ final class ClusterReplica implements ClusterView {
   }
 
   @Override
+  public void recordMove(RegionLocation location) {
+    map.recordMove(location);
+  }
+
+  @Override
   public long getClusterTimeMicros() {
     return clock.getTimeMicros();
   }

@@ -5,6 +5,7 @@ import io.regionstore.metadata.ClusterMap;
 import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.ClusterMapUpdate;
 import io.regionstore.protocol.HeartbeatRequest;
+import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.LocateResponse;
 import io.regionstore.protocol.RegionLocation;
@@ -13,6 +14,7 @@ import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -32,10 +34,19 @@ final class MapReplica {
    */
   record Schemas(long mapVersion, Map<Long, TableSchema> schemasById) {}
 
+  /** Later moves of a region do not reach {@link #recentMoves}, so its entries must not last. */
+  private static final Duration MOVE_RETENTION = Duration.ofSeconds(2);
+
   private final Environment environment;
   private ClusterMap map = new ClusterMap();
   private Map<Long, TableSchema> schemasById = Map.of();
   private boolean hasLocations;
+
+  /** Lets a process without locations redirect clients until the lookup servers know of a move. */
+  private ClusterMap recentMoves = new ClusterMap();
+
+  private long recentMovesStartNanos;
+
   private CompletableFuture<Void> snapshotLoad = Futures.completedVoid();
   private long newestTerm;
   private long mapTerm;
@@ -45,6 +56,7 @@ final class MapReplica {
 
   MapReplica(Environment environment) {
     this.environment = environment;
+    recentMovesStartNanos = environment.getEventLoop().getMonotonicNanos();
   }
 
   /**
@@ -106,7 +118,31 @@ final class MapReplica {
 
   synchronized @Nullable RegionLocation findLocation(
       long tableId, ByteString key, boolean isReverse) {
-    return map.findLocation(tableId, key, isReverse);
+    if (hasLocations) {
+      return map.findLocation(tableId, key, isReverse);
+    }
+    RegionLocation location = getRecentMoves().findLocation(tableId, key, isReverse);
+    if (location == null) {
+      return null;
+    }
+    boolean isEndOfRange = isReverse && key.equals(location.getEndKey());
+    boolean isInRange = KeyRange.of(location).contains(key) && !(isReverse && key.isEmpty());
+    return isEndOfRange || isInRange ? location : null;
+  }
+
+  synchronized void recordMove(RegionLocation location) {
+    if (!hasLocations) {
+      getRecentMoves().applyUpdate(ClusterMapUpdate.newBuilder().addLocations(location).build());
+    }
+  }
+
+  private ClusterMap getRecentMoves() {
+    long nowNanos = environment.getEventLoop().getMonotonicNanos();
+    if (nowNanos - recentMovesStartNanos > MOVE_RETENTION.toNanos()) {
+      recentMoves = new ClusterMap();
+      recentMovesStartNanos = nowNanos;
+    }
+    return recentMoves;
   }
 
   /** Lets a server without a map open regions, which needs no location. */

@@ -6,6 +6,7 @@ import io.regionstore.protocol.HandOverRequest;
 import io.regionstore.protocol.HandedRegion;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.PrefetchRegionsRequest;
+import io.regionstore.protocol.RegionLocation;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegionState;
 import io.regionstore.protocol.ReleaseRegionRequest;
@@ -260,7 +261,7 @@ public final class RegionReleaser {
     reachFailpoint(Failpoint.MOVE_OFFLINE);
     return transport
         .call(target.address, ClusterMethods.HAND_OVER, request, HAND_OVER_TIMEOUT)
-        .thenRun(() -> {})
+        .thenRun(() -> request.getRegionsList().forEach(it -> recordMove(it.getRecord(), target)))
         .exceptionallyCompose(failure -> rollBack(moves, failure))
         .thenRun(
             () -> {
@@ -268,6 +269,20 @@ public final class RegionReleaser {
               regions.forEach(host.regions()::remove);
               moves.forEach(move -> move.result.complete(null));
             });
+  }
+
+  private void recordMove(RegionRecord record, Target target) {
+    host.cluster()
+        .recordMove(
+            RegionLocation.newBuilder()
+                .setTableId(record.getTableId())
+                .setRegionId(record.getRegionId())
+                .setStartKey(record.getStartKey())
+                .setEndKey(record.getEndKey())
+                .setEpoch(record.getEpoch() + 1)
+                .setAddress(target.address.toString())
+                .setShardIndex(target.address.shardIndex())
+                .build());
   }
 
   private HandedRegion describeRegion(Region region) {

@@ -139,6 +139,20 @@ class SharedPartitionTest {
     assertThat(owner).isEqualTo(servers.getLast());
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 2, 3", "5, 4, 4", "5, 5, 4"})
+  void servesThroughOnlyReachableFileServer(
+      int serverCount, int partitionedCount, int fileServerCount) {
+    startCluster(serverCount, fileServerCount);
+
+    partitionNodes(servers.subList(0, partitionedCount), fileServers.subList(1, fileServerCount));
+    long startNanos = script.simulation.getNowNanos();
+
+    assertRowsAreServed();
+    assertThat(Duration.ofNanos(script.simulation.getNowNanos() - startNanos))
+        .isLessThan(Duration.ofSeconds(8));
+  }
+
   private List<Long> listEpochs() {
     return script.listRegions().stream().map(it -> it.epoch()).toList();
   }

@@ -66,6 +66,28 @@ class BalancerTest {
   }
 
   @Test
+  void keepsRegionsOffServerThatIsStoppedRepeatedly() {
+    startLoad(REGION_COUNT);
+    runForSeconds(30); // A younger process would get a slow start.
+
+    for (int millis = 0; millis < 30_000; millis += 400) {
+      server.getProcess().pause();
+      simulation.runFor(Duration.ofMillis(300));
+      server.getProcess().addExternalPause(Duration.ofMillis(290));
+      server.getProcess().resume();
+      simulation.runFor(Duration.ofMillis(100));
+      if (millis > 0) {
+        assertThat(
+                servers.stream().skip(1).mapToLong(node -> node.readGauge("hosted.regions")).sum())
+            .isEqualTo(REGION_COUNT);
+      }
+    }
+
+    runForSeconds(30);
+    assertThat(countRegions()).isPositive();
+  }
+
+  @Test
   void formerlySlowServerTakesRegionsWhileBalancerIsDisabled() {
     startLoad(REGION_COUNT);
     pauseRepeatedly(List.of(server), 10);
