@@ -11,3 +11,5 @@ Almost all requests failed before the first fence too. Nothing was fenced at 16 
 
 Open, and no fix was tried. Ignoring idle logs would leave the only loaded server with its regions when its own link fails.
 `CongestedFileServerTest.keepsOwnerWhileOtherLogsAreIdle` is expected to fail.
+
+Later, the [health policy](health-policy.md) made the master's own append the evidence, and that test passes.

@@ -28,3 +28,5 @@ This case is open. An independent model tester paused the owner for 65 ms of eve
 The meter sleeps 50 ms and ignores delays under 50 ms, so it sees none of those pauses. `ExternalPauseMeterTest.countsPausesOf65MillisInEvery90` is expected to fail.
 
 No fix was tried. A shorter sleep would still miss pauses under 50 ms. It would also count more of a loaded process's waits for a safepoint, which could get that process fenced.
+
+Later, the [health policy](health-policy.md) took a sleep of 20 ms and a threshold of 45 ms, and that test passes.

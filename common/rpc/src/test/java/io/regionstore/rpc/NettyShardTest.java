@@ -47,7 +47,9 @@ class NettyShardTest {
     RpcMethod<BytesValue, Int32Value> method =
         RpcMethod.ofProtobuf(
             500, "GetShardIndex", trafficClass, BytesValue.parser(), Int32Value.parser());
-    IntStream.range(1, SHARD_COUNT).forEach(unused -> server.addShard());
+    for (int index = 1; index < SHARD_COUNT; index++) {
+      server.addShard();
+    }
     for (NettyShard shard : server.getShards()) {
       shard
           .getTransport()

@@ -94,7 +94,9 @@ final class LeaderHealth {
     }
     // After a restart, the only joined servers are incarnations that no longer exist.
     Duration extension =
-        monitor.isClusterStarting() ? getRecoveryExtension() : getTimeoutExtension();
+        monitor.isClusterStarting() || monitor.getReplayPeriod().isBulkTakeoverActive()
+            ? getRecoveryExtension()
+            : Duration.ZERO;
     return monitor.areAllServersUnresponsive(extension)
         ? Optional.of("it reaches no region server")
         : Optional.empty();

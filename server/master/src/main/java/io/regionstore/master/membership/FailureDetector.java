@@ -36,6 +36,10 @@ public final class FailureDetector {
   private static final int TICKS_PER_TIMEOUT = 40;
   private static final int SUSPICION_TICKS = 2;
   private static final int CONFIRMED_SILENCE_TICKS = 5;
+
+  /** An event loop under ordinary load delays some responses by less than this. */
+  private static final int SIGNIFICANT_DELAY_TICKS = 3;
+
   private static final int BLOCKED_TIMEOUT_FACTOR = 3;
   private static final int UNUSED_PEER_TIMEOUT_FACTOR = 3;
 
@@ -93,7 +97,9 @@ public final class FailureDetector {
   public void recordResponse(Address address, Duration extension) {
     Peer peer = peersByAddress.get(address);
     if (peer != null) {
-      survivedResponseDelays.recordDelay(address, peer.unresponsiveNanos);
+      if (peer.unresponsiveNanos >= SIGNIFICANT_DELAY_TICKS * tickNanos) {
+        survivedResponseDelays.recordDelay(address, peer.unresponsiveNanos);
+      }
       peer.isResponseDue = false;
       peer.unresponsiveNanos = 0;
       peer.extensionNanos = extension.toNanos();
@@ -142,11 +148,14 @@ public final class FailureDetector {
   }
 
   /**
-   * Returns the least timeout after the silence that most peers have survived, which is mostly
-   * zero.
+   * Returns the least timeout after the delays that most peers have survived. It is mostly zero.
    */
   Duration computeSharedSilenceTimeout() {
-    return Duration.ofNanos(survivedSilences.computeSharedTimeoutNanos(peersByAddress.size()));
+    int peerCount = peersByAddress.size();
+    return Duration.ofNanos(
+        Math.max(
+            survivedSilences.computeSharedTimeoutNanos(peerCount),
+            survivedResponseDelays.computeSharedTimeoutNanos(peerCount)));
   }
 
   /**
@@ -191,10 +200,14 @@ public final class FailureDetector {
         || peer.unresponsiveNanos > timeoutNanos / 2;
   }
 
+  /** On saturated CPUs, late responses precede the first long silence. */
   private long computeSilenceTimeoutNanos(Peer peer) {
-    return Math.max(
-        CONFIRMED_SILENCE_TICKS * tickNanos + peer.extensionNanos,
-        survivedSilences.computeMinTimeoutNanos(peer.address, peersByAddress.size()));
+    int peerCount = peersByAddress.size();
+    long survivedNanos =
+        Math.max(
+            survivedSilences.computeMinTimeoutNanos(peer.address, peerCount),
+            survivedResponseDelays.computeMinTimeoutNanos(peer.address, peerCount));
+    return Math.max(CONFIRMED_SILENCE_TICKS * tickNanos + peer.extensionNanos, survivedNanos);
   }
 
   /** Ticks run only while a response is outstanding. */

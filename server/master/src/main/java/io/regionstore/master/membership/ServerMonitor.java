@@ -260,7 +260,7 @@ public final class ServerMonitor {
     return detector.computeSharedTimeout();
   }
 
-  /** Returns what a standby adds to its timeouts because most servers have just been silent. */
+  /** Returns what a standby adds to its timeouts because most servers have just been late. */
   public Duration computeSharedSilenceTimeout() {
     return detector.computeSharedSilenceTimeout();
   }

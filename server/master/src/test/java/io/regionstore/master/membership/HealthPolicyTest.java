@@ -120,6 +120,21 @@ class HealthPolicyTest {
   }
 
   @Test
+  void keepsServerAndMasterThatPauseAfterMostEventLoopsWereLate() {
+    long firstTerm = cluster.getMasterRecord().getTerm();
+    otherServers.forEach(SimulatedProcess::blockEventLoop);
+    runForMillis(250);
+    otherServers.forEach(SimulatedProcess::resume);
+    runForMillis(200);
+
+    pauseProcesses(List.of(server), 700);
+    pauseProcesses(List.of(cluster.getActiveMaster()), 700);
+
+    assertNoRegionIsReassigned();
+    assertThat(cluster.getMasterRecord().getTerm()).isEqualTo(firstTerm);
+  }
+
+  @Test
   void keepsServersThatResumeOneByOneFromSharedPause() {
     server.pause();
     otherServers.forEach(SimulatedProcess::pause);

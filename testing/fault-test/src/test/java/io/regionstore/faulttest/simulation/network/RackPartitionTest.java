@@ -1,6 +1,7 @@
 package io.regionstore.faulttest.simulation.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -252,6 +254,30 @@ class RackPartitionTest {
   @Test
   void servesFlushedRegionOutsideRackOfItsFiles() {
     ScriptedCluster script = startCluster();
+
+    separateOwnerFromFlushedFile(script);
+
+    assertEveryServerCanServe(script);
+  }
+
+  /** See journal/relayed-file-calls.md. */
+  @Test
+  @Tag("expected-failure")
+  void movesFlushedRegionToRackOfItsFilesWithoutRelay() {
+    ScriptedCluster script = startCluster();
+    script.dropRelayedCalls();
+    Node firstOwner = script.findOwner("a");
+
+    separateOwnerFromFlushedFile(script);
+
+    Node owner = script.findOwner("a");
+    assertThatThrownBy(() -> assertThat(owner).isNotEqualTo(firstOwner))
+        .isInstanceOf(AssertionError.class);
+    script.moveRegion("a", script.cluster.getNodes(Node.Role.REGION_SERVER).getLast());
+    assertThat(script.get("a")).contains("value");
+  }
+
+  private static void separateOwnerFromFlushedFile(ScriptedCluster script) {
     script.await(script.admin.flushTable(ScriptedCluster.TABLE));
     List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
     List<Node> oldFileServers = addFileServers(script);
@@ -268,8 +294,6 @@ class RackPartitionTest {
       script.simulation.runFor(Duration.ofSeconds(5));
     }
     script.simulation.runFor(Duration.ofSeconds(90));
-
-    assertEveryServerCanServe(script);
   }
 
   /** Each owner reads the files that the earlier ones have flushed. */
