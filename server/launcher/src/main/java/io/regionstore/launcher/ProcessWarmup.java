@@ -18,6 +18,7 @@ record ProcessWarmup(
   private static final Logger LOGGER = LoggerFactory.getLogger(ProcessWarmup.class);
   private static final Duration READINESS_CHECK_INTERVAL = Duration.ofMillis(200);
 
+  private static final Duration FIRST_LOAD_TIMEOUT = Duration.ofSeconds(6);
   private static final Duration COMPILER_CHECK_INTERVAL = Duration.ofMillis(500);
   private static final int MAX_COMPILER_CHECK_COUNT = 12;
 
@@ -38,6 +39,9 @@ record ProcessWarmup(
   void runWarmups() {
     try {
       if (service instanceof ShardedRegionServer regionServer) {
+        if (AotCache.isInUse() && isLoadedAtStart(regionServer)) {
+          return;
+        }
         regionServer.warmUp(
             () -> LoggingConfigurator.runWithoutLogging(() -> runRegionWorkload(regionServer)));
       } else {
@@ -47,6 +51,20 @@ record ProcessWarmup(
     } catch (RuntimeException | AssertionError failure) {
       LOGGER.warn("the warm-up failed", failure);
     }
+  }
+
+  /** After a restart of the cluster, a simulation would invalidate code that a backlog needs. */
+  private boolean isLoadedAtStart(ShardedRegionServer regionServer) {
+    Futures.invokeOn(loop, this::awaitReadiness).join();
+    sleepFor(READINESS_CHECK_INTERVAL); // The master decides on a slow start meanwhile.
+    if (!CompletableFuture.supplyAsync(service::isWarmingUp, loop).join()) {
+      sleepFor(FIRST_LOAD_TIMEOUT);
+    }
+    return regionServer.hasServedLoad();
+  }
+
+  private void sleepFor(Duration duration) {
+    Futures.invokeOn(loop, () -> Futures.sleep(loop, duration)).join();
   }
 
   private void runRegionWorkload(ShardedRegionServer regionServer) {
@@ -67,7 +85,7 @@ record ProcessWarmup(
         compilers != null && checkCount < MAX_COMPILER_CHECK_COUNT;
         checkCount++) {
       long startMillis = compilers.getTotalCompilationTime();
-      Futures.invokeOn(loop, () -> Futures.sleep(loop, COMPILER_CHECK_INTERVAL)).join();
+      sleepFor(COMPILER_CHECK_INTERVAL);
       if (compilers.getTotalCompilationTime() - startMillis
           < COMPILER_CHECK_INTERVAL.toMillis() / 4) {
         return;

@@ -113,6 +113,29 @@ class ScriptedScenarioTest {
     assertThat(heldWrite).isCompleted();
   }
 
+  @Test
+  void aHeldWriteIsExecutedWithoutAnotherAttempt() {
+    var script = new ScriptedCluster(seed, defineTable(), Map.of("region.log-shipping", "false"));
+    script.put("a", new Random(seed).ints(30_000).boxed().toList().toString());
+    Node failing = script.findOwner("a");
+    var network = script.simulation.getNetwork();
+    network.setLatency(Duration.ofNanos(100_000));
+    var logReads =
+        network.delayMessages(
+            message -> message.isReply() && message.method().name().equals("ReadLogRange"),
+            Duration.ofMillis(150));
+    failing.getProcess().kill();
+    script.simulation.runUntil(() -> logReads.getMatchCount() > 0, Duration.ofSeconds(5));
+    CompletableFuture<Void> heldWrite = script.table.put("a", FAMILY, "q", "after the crash");
+    script.simulation.runFor(Duration.ofMillis(100));
+    assertThat(heldWrite).isNotDone();
+
+    network.dropMessages(message -> !message.isReply() && message.method().name().equals("Write"));
+
+    script.await(heldWrite);
+    assertThat(script.get("a")).contains("after the crash");
+  }
+
   /** HBASE-5665. */
   @Test
   void splitsToDepthFiveWithoutCompaction() {
