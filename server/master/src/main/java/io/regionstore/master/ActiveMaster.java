@@ -36,6 +36,7 @@ import io.regionstore.master.store.MetadataState;
 import io.regionstore.master.store.MetadataStore;
 import io.regionstore.master.store.PendingRequestLimiter;
 import io.regionstore.master.store.ServerList;
+import io.regionstore.master.store.SharedProbe;
 import io.regionstore.master.store.SnapshotWriter;
 import io.regionstore.master.table.MergeCoordinator;
 import io.regionstore.master.table.RegionAdmin;
@@ -86,6 +87,7 @@ final class ActiveMaster {
   final PendingRequestLimiter requestLimiter;
   final StatusCollector statusCollector;
   private final MetadataStore store;
+  private final SharedProbe sharedProbe;
   private final MapPublisher publisher;
   private final ServerRecovery recovery;
 
@@ -104,6 +106,7 @@ final class ActiveMaster {
     this.publisher = publisher;
     store = new MetadataStore(term, publisher.getState(), metadataRegion);
     feed = new MetadataFeed(store);
+    sharedProbe = new SharedProbe(store);
     metadataRegion.setDurableEntryListener(feed::addEntry);
     clockVoters = new ClockVoters(term, store, fileService);
     clock = new ClusterClock(term, store, clockVoters, fileService::hasOnlyMetadataReserve);
@@ -186,7 +189,7 @@ final class ActiveMaster {
   }
 
   CompletableFuture<Empty> probe() {
-    return store.read(Empty::getDefaultInstance);
+    return sharedProbe.probe();
   }
 
   CompletableFuture<LocateResponse> locate(LocateRequest request) {

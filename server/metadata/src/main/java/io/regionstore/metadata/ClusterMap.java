@@ -53,14 +53,19 @@ public final class ClusterMap {
 
   /** Returns the update that turns an empty map into a copy of this one. */
   public ClusterMapUpdate createSnapshot() {
-    ClusterMapUpdate.Builder snapshot =
-        ClusterMapUpdate.newBuilder()
-            .setIsSnapshot(true)
-            .setVersion(version)
-            .setClusterInfo(clusterInfo)
-            .addAllSchemas(schemasById.values());
+    ClusterMapUpdate.Builder snapshot = createSchemaSnapshot().toBuilder();
     locationsByTableId.values().forEach(locations -> snapshot.addAllLocations(locations.values()));
     return snapshot.build();
+  }
+
+  /** As {@link #createSnapshot}, without the locations. */
+  public ClusterMapUpdate createSchemaSnapshot() {
+    return ClusterMapUpdate.newBuilder()
+        .setIsSnapshot(true)
+        .setVersion(version)
+        .setClusterInfo(clusterInfo)
+        .addAllSchemas(schemasById.values())
+        .build();
   }
 
   public long getVersion() {

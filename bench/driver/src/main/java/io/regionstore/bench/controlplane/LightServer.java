@@ -55,6 +55,12 @@ final class LightServer implements AutoCloseable {
   static final int SHARD_COUNT = 4;
   private static final int CONCURRENT_CATALOG_WRITES = 64;
 
+  /**
+   * Hundreds of event loops share one JVM and its CPUs, and a light server cannot recover from a
+   * verdict.
+   */
+  private static final int TIMEOUT_EXTENSION_MILLIS = 5_000;
+
   final ProcessContext context;
   final ControlPlaneOptions options;
   final Measurements measurements;

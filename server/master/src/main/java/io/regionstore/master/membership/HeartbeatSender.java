@@ -27,7 +27,7 @@ import java.util.function.Predicate;
  */
 final class HeartbeatSender {
   /** A larger cluster gets its heartbeats in turns, so that their cost has a bound. */
-  private static final int MAX_HEARTBEATS_PER_ROUND = 640;
+  private static final int MAX_HEARTBEATS_PER_ROUND = 160;
 
   /** An exiting process closes its connections and its port in any order. */
   private static final int MAX_RESENDS_AFTER_RESET = 2;

@@ -56,12 +56,7 @@ final class MapPropagator {
     long mapVersion = process.getMapVersion();
     boolean lacksLocations = !process.hasLocations() && publisher.isAdvertised(process.address);
     if (hasCapacity(process) && (lacksLocations || mapVersion < publisher.getMap().getVersion())) {
-      ClusterMapUpdate update =
-          lacksLocations
-              ? publisher.createUpdate(/* mapVersion= */ 0, /* mapDigest= */ 0)
-              : publisher.createUpdate(mapVersion, process.getMapDigest());
-      request.setMapUpdate(
-          lacksLocations || process.hasLocations() ? update : omitLocations(update));
+      request.setMapUpdate(createUpdate(process, lacksLocations));
       process.isMapUpdateInFlight = true;
       bytesInFlight += request.getMapUpdate().getSerializedSize();
     } else if (mapVersion == 0 && process.getMapDigest() == 0) {
@@ -89,6 +84,19 @@ final class MapPropagator {
 
   private boolean hasCapacity(ProcessSession process) {
     return !process.isMapUpdateInFlight && bytesInFlight < MAX_BYTES_IN_FLIGHT;
+  }
+
+  private ClusterMapUpdate createUpdate(ProcessSession process, boolean lacksLocations) {
+    if (lacksLocations) {
+      return publisher.createUpdate(/* mapVersion= */ 0, /* mapDigest= */ 0);
+    }
+    if (process.hasLocations()) {
+      return publisher.createUpdate(process.getMapVersion(), process.getMapDigest());
+    }
+    return omitLocations(
+        process.getMapVersion() == 0
+            ? publisher.getMap().createSchemaSnapshot()
+            : publisher.createUpdate(process.getMapVersion(), /* mapDigest= */ 0));
   }
 
   private static ClusterMapUpdate omitLocations(ClusterMapUpdate update) {

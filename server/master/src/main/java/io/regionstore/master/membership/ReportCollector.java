@@ -15,11 +15,18 @@ final class ReportCollector {
   /** Bounds the periodic reports at 50,000 regions a second. */
   private static final Duration REPORT_INTERVAL_PER_REGION = Duration.ofNanos(20_000);
 
+  /** The first reports of a term may run this far ahead of that bound. */
+  private static final Duration FIRST_REPORT_BURST = Duration.ofMillis(200);
+
   private final MasterTerm term;
   private final MetadataState state;
   private final List<Consumer<ServerSession>> listeners = new ArrayList<>();
 
+  /** When the first reports so far would have been due within the bound. */
+  private long firstReportsEndNanos;
+
   ReportCollector(MasterTerm term, MetadataState state) {
+    firstReportsEndNanos = term.getNowNanos();
     this.term = term;
     this.state = state;
   }
@@ -36,7 +43,9 @@ final class ReportCollector {
   /** Returns whether the periodic report of {@code session} is due, and then schedules the next. */
   boolean takeDueReport(ServerSession session) {
     long nowNanos = term.getNowNanos();
-    boolean isDue = !session.isJoined() || nowNanos - session.nextReportNanos >= 0;
+    boolean isDue =
+        (!session.isJoined() && !session.isFirstReportDeferred)
+            || nowNanos - session.nextReportNanos >= 0;
     if (isDue) {
       session.nextReportNanos = nowNanos + getReportInterval().toNanos();
     }
@@ -49,9 +58,23 @@ final class ReportCollector {
    * cluster and cached ones from a large one.
    */
   boolean isReportStale(ServerSession session) {
+    if (session.isFirstReportDeferred) {
+      return false;
+    }
     return session.load.onlineCount() != state.getOwnedRegions(session.getId()).size()
         || term.getNowNanos() - session.lastReportNanos
             >= REPORT_INTERVAL_PER_REGION.toNanos() * state.getRegionCount();
+  }
+
+  /** Gives a server of an earlier term its turn, so that a failover brings no burst of reports. */
+  void scheduleFirstReport(ServerSession session) {
+    long turnNanos = firstReportsEndNanos - FIRST_REPORT_BURST.toNanos();
+    firstReportsEndNanos +=
+        REPORT_INTERVAL_PER_REGION.toNanos() * state.getOwnedRegions(session.getId()).size();
+    if (turnNanos - term.getNowNanos() > 0) {
+      session.isFirstReportDeferred = true;
+      session.nextReportNanos = turnNanos;
+    }
   }
 
   void markReportDue(ServerSession session) {
@@ -63,6 +86,7 @@ final class ReportCollector {
     session.load =
         session.load.advance(report.getRegionsList(), (nowNanos - session.lastReportNanos) / 1e9);
     session.lastReportNanos = nowNanos;
+    session.isFirstReportDeferred = false;
     session.unreachableFileServerNames = report.getUnreachableFileServerNamesList();
     session.relayedFileServerNames = report.getRelayedFileServerNamesList();
     session.splits = report.getSplitsList();

@@ -104,6 +104,7 @@ public final class ServerMonitor {
 
   public void start() {
     registry.addStoredServers();
+    registry.getSessions().forEach(reports::scheduleFirstReport);
     registry.addDeathListener(_ -> barrier.completeWaiters());
     reports.addListener(session -> timedOutAddresses.remove(session.getProcessAddress()));
     detector.setListener(new DetectorListener());
@@ -118,7 +119,7 @@ public final class ServerMonitor {
         clock.awaitAvailable().thenRun(heartbeats::pushMap), "the first map update");
   }
 
-  /** Calls {@code listener} after each report. A server's first response includes one. */
+  /** Calls {@code listener} after each report. A new server's first response includes one. */
   public void addReportListener(Consumer<ServerSession> listener) {
     reports.addListener(listener);
   }

@@ -49,6 +49,9 @@ public final class ServerSession {
   long lastReportNanos;
   long nextReportNanos;
 
+  /** Whether {@link #load} is empty only because the server awaits its turn after a failover. */
+  public boolean isFirstReportDeferred;
+
   private State state;
 
   public ServerSession(
@@ -70,7 +73,7 @@ public final class ServerSession {
     return address.withShardIndex(0);
   }
 
-  boolean isJoined() {
+  public boolean isJoined() {
     return state instanceof Joined;
   }
 

@@ -1,5 +1,7 @@
 package io.regionstore.master.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import io.regionstore.log.LogService;
 import io.regionstore.master.membership.ServerMonitor;
 import io.regionstore.master.membership.ServerSession;
@@ -207,8 +209,9 @@ public final class Reconciler {
 
   private void processReport(ServerSession server) {
     List<RegionRecord> unservedRecords =
-        state.getOwnedRegions(server.getId()).stream()
-            .filter(record -> !monitor.isServed(record))
+        state.getOwnedRegionIds(server.getId()).stream()
+            .filter(regionId -> !server.load.isServing(regionId))
+            .map(regionId -> requireNonNull(state.findRegion(regionId)))
             .toList();
     if (unservedRecords.isEmpty()) {
       openFailuresByServerId.remove(server.getId());
@@ -218,9 +221,10 @@ public final class Reconciler {
     }
     long nowNanos = term.getNowNanos();
     if (!unservedSinceNanosByRegionId.isEmpty()) {
-      state.getOwnedRegions(server.getId()).stream()
-          .filter(monitor::isServed)
-          .forEach(record -> unservedSinceNanosByRegionId.remove(record.getRegionId()));
+      state.getOwnedRegionIds(server.getId()).stream()
+          .filter(unservedSinceNanosByRegionId::containsKey)
+          .filter(server.load::isServing)
+          .forEach(unservedSinceNanosByRegionId::remove);
     }
     unservedRecords.forEach(
         it -> unservedSinceNanosByRegionId.putIfAbsent(it.getRegionId(), nowNanos));

@@ -17,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,10 @@ public final class MetadataState {
   private final Map<Long, RegionRecord> regionsById = new HashMap<>();
   private final Map<Long, TreePMap<ByteString, RegionRecord>> regionsByTableId = new HashMap<>();
   private final Map<Long, Map<Long, RegionRecord>> regionsByOwnerId = new TreeMap<>();
+
+  /** Includes every dead owner: the ids that have lost their row, or gained their first region. */
+  private final Set<Long> possiblyDeadOwnerIds = new TreeSet<>();
+
   private final Map<Long, Map<String, MetadataRow>> parentRowsByFileId = new HashMap<>();
   private final Set<Long> garbageFileIds = new HashSet<>();
   private final Set<Long> garbageLogIds = new HashSet<>();
@@ -283,7 +288,13 @@ public final class MetadataState {
 
   /** Returns the ids of the revoked servers that still own a region. */
   public List<Long> listDeadOwnerIds() {
-    return getOwnerIds().stream().filter(ownerId -> findServer(ownerId) == null).toList();
+    possiblyDeadOwnerIds.removeIf(
+        id -> serversById.containsKey(id) || !regionsByOwnerId.containsKey(id));
+    return List.copyOf(possiblyDeadOwnerIds);
+  }
+
+  public Set<Long> getOwnedRegionIds(long ownerId) {
+    return regionsByOwnerId.getOrDefault(ownerId, Map.of()).keySet();
   }
 
   public Collection<RegionRecord> getOwnedRegions(long ownerId) {
@@ -378,7 +389,12 @@ public final class MetadataState {
                 .getOrDefault(region.getTableId(), NO_REGIONS)
                 .plus(region.getStartKey(), region));
         regionsByOwnerId
-            .computeIfAbsent(region.getOwnerId(), id -> new TreeMap<>())
+            .computeIfAbsent(
+                region.getOwnerId(),
+                id -> {
+                  possiblyDeadOwnerIds.add(id);
+                  return new TreeMap<>();
+                })
             .put(region.getRegionId(), region);
       }
       case SPLIT_PARENT -> {
@@ -404,7 +420,10 @@ public final class MetadataState {
       case SNAPSHOT -> snapshots.removeSnapshot(row.getSnapshot());
       case SNAPSHOT_REGION -> snapshots.removeRegion(row.getSnapshotRegion());
       case CLOCK_VOTER -> clockVotersByName.remove(row.getClockVoter().getName());
-      case SERVER -> serversById.remove(row.getServer().getServerId());
+      case SERVER -> {
+        serversById.remove(row.getServer().getServerId());
+        possiblyDeadOwnerIds.add(row.getServer().getServerId());
+      }
       case GARBAGE_FILE_ID -> garbageFileIds.remove(row.getGarbageFileId());
       case GARBAGE_LOG_ID -> garbageLogIds.remove(row.getGarbageLogId());
       case REGION -> {

@@ -14,6 +14,7 @@ import io.regionstore.master.term.MasterTerm;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.MasterRecord;
 import io.regionstore.protocol.RegionSummary;
+import io.regionstore.rpc.TrafficClass;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
 import io.regionstore.simulation.NetworkRule;
@@ -123,6 +124,14 @@ class StandbyTest {
     cluster.start("master-2");
     cluster.simulation.runFor(SETTLING_TIME);
     interruptFeed(cluster);
+    // Without a flush, the first term's log stays a redo point.
+    cluster
+        .simulation
+        .getNetwork()
+        .dropMessages(
+            message ->
+                message.method().trafficClass() == TrafficClass.BULK
+                    && message.method().name().contains("Append"));
     cluster.getProcess("master-2").pause();
     cluster.getActiveMaster().kill();
     splitAt(cluster, 5);
@@ -139,17 +148,22 @@ class StandbyTest {
     cluster.getProcess(standbyName).kill();
     cluster.createTable(REGION_COUNT);
     cluster.writeRows(ROW_COUNT);
-    cluster
-        .simulation
-        .getNetwork()
-        .dropMessages(
-            NetworkRule.matchReplies(MetadataFeed.FOLLOW_METADATA)
-                .and(_ -> cluster.simulation.getRandom().nextInt(4) == 0));
+
     cluster.start(standbyName);
     for (int key = 1; key < ROW_COUNT; key++) {
       var _ = cluster.startCall(AdminMethods.SPLIT_REGION, TestCluster.createSplitRequest(key));
-      cluster.simulation.runFor(Duration.ofMillis(500));
+      cluster.simulation.runFor(Duration.ofMillis(1));
     }
+    cluster.simulation.runFor(SETTLING_TIME);
+    NetworkRule loss =
+        cluster
+            .simulation
+            .getNetwork()
+            .dropMessages(NetworkRule.matchReplies(MetadataFeed.FOLLOW_METADATA));
+    splitAt(cluster, ROW_COUNT + 1);
+    cluster.waitUntil(() -> loss.getMatchCount() > 0);
+    loss.remove();
+    cluster.simulation.runFor(Duration.ofSeconds(7));
 
     assertTakeoverKeepsRegions(cluster);
   }
