@@ -250,6 +250,7 @@ final class LightServer implements AutoCloseable {
       LightShard shard = shardsById.get(heartbeat.getServerId());
       ShardStatus.Builder status =
           ShardStatus.newBuilder()
+              .setTimeoutExtensionMillis(TIMEOUT_EXTENSION_MILLIS)
               .setMapVersion(mapVersion)
               .setIncarnation(
                   shard == null ? ShardStatus.Incarnation.JOINING : ShardStatus.Incarnation.JOINED);
