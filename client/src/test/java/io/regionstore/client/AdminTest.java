@@ -3,16 +3,21 @@ package io.regionstore.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.CheckReport;
 import io.regionstore.protocol.CompactTableRequest;
 import io.regionstore.protocol.CreateTableRequest;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.NodeWaitList;
+import io.regionstore.protocol.RegionList;
+import io.regionstore.protocol.RegionPageToken;
+import io.regionstore.protocol.RegionSummary;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -126,6 +131,29 @@ class AdminTest extends SimulatedClientTest {
     assertThatThrownBy(() -> awaitWithinMillis(admin.checkCluster(), 45_000))
         .isInstanceOf(RequestRefusedException.class)
         .hasMessageContainingAll("timed out", "no quorum");
+  }
+
+  @Test
+  void listsOnlyThePagesOfTheLastSnapshot() {
+    var startKeys = new ArrayDeque<>(List.of("", "m", "", "k"));
+    firstServer.serve(
+        AdminMethods.LIST_REGIONS,
+        _ -> {
+          RegionList.Builder page =
+              RegionList.newBuilder()
+                  .addRegions(
+                      RegionSummary.newBuilder()
+                          .setRegionId(startKeys.size())
+                          .setStartKey(ByteString.copyFromUtf8(startKeys.removeFirst())));
+          return (startKeys.isEmpty()
+                  ? page
+                  : page.setNextPageToken(RegionPageToken.getDefaultInstance()))
+              .build();
+        });
+
+    assertThat(awaitWithinMillis(admin.listRegions("table"), 1_000))
+        .map(RegionInfo::id)
+        .containsExactly(2L, 1L);
   }
 
   @Test
