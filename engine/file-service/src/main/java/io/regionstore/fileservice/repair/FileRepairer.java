@@ -51,6 +51,9 @@ public final class FileRepairer {
   /** A log leaves a degraded segment within a second, but a compaction finishes its file. */
   private static final Duration DEGRADED_OPEN_FILE_TIMEOUT = Duration.ofSeconds(45);
 
+  /** File servers halt the cluster sooner, if the operator has not accepted older coordinators. */
+  private static final Duration UNLISTED_COPY_DELAY = Duration.ofSeconds(5);
+
   private final Environment environment;
   private final FileServiceClient client;
   private final ReplicaRemover remover;
@@ -67,6 +70,7 @@ public final class FileRepairer {
 
   private final OverdueTracker<Long> degradedOpenFiles =
       new OverdueTracker<>(DEGRADED_OPEN_FILE_TIMEOUT);
+  private final OverdueTracker<Long> unavailableFiles = new OverdueTracker<>(UNLISTED_COPY_DELAY);
 
   /** The targets that failed in each file's last attempt. The next attempt draws targets anew. */
   private final Map<Long, Set<RemoteServer>> failedTargetsByFileId = new HashMap<>();
@@ -175,7 +179,16 @@ public final class FileRepairer {
   /** Returns a mutable list of the copies and removals that {@code inventory} requires. */
   private List<Task> createReplicaTasks(ReplicaInventory inventory, long nowNanos) {
     var tasks = new ArrayList<Task>();
-    for (ReplicaInventory.DegradedFile degraded : inventory.findFilesToRepair()) {
+    List<ReplicaInventory.DegradedFile> degradedFiles = inventory.findFilesToRepair();
+    Set<Long> unavailableFileIds =
+        Set.copyOf(
+            unavailableFiles.selectOverdue(
+                degradedFiles.stream()
+                    .filter(degraded -> degraded.copyCount() == 0)
+                    .map(ReplicaInventory.DegradedFile::fileId)
+                    .toList(),
+                nowNanos));
+    for (ReplicaInventory.DegradedFile degraded : degradedFiles) {
       Category category =
           switch (degraded.copyCount()) {
             case 0 -> Category.NO_INTACT_COPY;
@@ -183,7 +196,12 @@ public final class FileRepairer {
             default -> Category.REDUNDANT_COPY;
           };
       long fileId = degraded.fileId();
-      tasks.add(new Task(fileId, category, () -> repairFile(inventory, fileId, degraded.file())));
+      Optional<UnlistedCopies> copies =
+          unavailableFileIds.contains(fileId)
+              ? inventory.findUnlistedCopies(fileId, degraded.file())
+              : Optional.empty();
+      tasks.add(
+          new Task(fileId, category, () -> repairFile(inventory, fileId, degraded.file(), copies)));
     }
     tasks.addAll(remover.createTasks(inventory, nowNanos));
     return tasks;
@@ -195,6 +213,28 @@ public final class FileRepairer {
   }
 
   private CompletableFuture<Void> repairFile(
+      ReplicaInventory inventory,
+      long fileId,
+      FileRecord inventoriedFile,
+      Optional<UnlistedCopies> copies) {
+    if (copies.isEmpty() || lacksOnlyRestartingServers(inventory, fileId, inventoriedFile)) {
+      return repairListedCopies(inventory, fileId, inventoriedFile);
+    }
+    return shardRepairer.restoreFile(fileId, inventoriedFile, copies.get());
+  }
+
+  /** Unlisted shards may be from a rejected conversion, so the listed copies take precedence. */
+  private boolean lacksOnlyRestartingServers(
+      ReplicaInventory inventory, long fileId, FileRecord file) {
+    return inventory.listServersWithoutCopy(fileId, file).stream()
+        .map(directory::getServer)
+        .noneMatch(
+            server ->
+                inventory.getServerNames().contains(server.getName())
+                    || server.isUnresponsiveFor(repairDelay.get()));
+  }
+
+  private CompletableFuture<Void> repairListedCopies(
       ReplicaInventory inventory, long fileId, FileRecord inventoriedFile) {
     if (inventoriedFile.hasShards()) {
       return shardRepairer.repairFile(

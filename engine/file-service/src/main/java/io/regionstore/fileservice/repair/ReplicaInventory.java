@@ -25,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.TreeMap;
@@ -74,6 +75,9 @@ final class ReplicaInventory {
 
   /** The replicas that were unlisted before the records were reloaded. */
   private final List<UnlistedReplica> suspectReplicas = new ArrayList<>();
+
+  /** The files to which {@link #suspectReplicas} can belong. */
+  private final Set<Long> suspectOwnerIds = new HashSet<>();
 
   private ReplicaInventory(Map<Long, FileRecord> files) {
     this.files = files;
@@ -207,13 +211,17 @@ final class ReplicaInventory {
    * replica. If there is none, only an earlier disk of a listed server can have one.
    */
   private List<String> listNeededServerNames(long fileId, FileRecord file) {
-    List<String> listedNames =
-        file.hasShards()
-            ? assessShards(fileId, file).listServersWithoutIntactShard()
-            : FileRecords.getServerNames(file);
+    List<String> listedNames = listServersWithoutCopy(fileId, file);
     List<String> absentNames =
         listedNames.stream().filter(name -> !inventories.containsKey(name)).toList();
     return absentNames.isEmpty() ? listedNames : absentNames;
+  }
+
+  /** Returns the listed servers of an unavailable file that show no intact replica or shard. */
+  List<String> listServersWithoutCopy(long fileId, FileRecord file) {
+    return file.hasShards()
+        ? assessShards(fileId, file).listServersWithoutIntactShard()
+        : FileRecords.getServerNames(file);
   }
 
   /** Returns the open files that count as under-replicated. */
@@ -287,6 +295,13 @@ final class ReplicaInventory {
 
   List<UnlistedReplica> findReplicasWithoutRecord() {
     return suspectReplicas.stream().filter(it -> findOwnerIds(it).isEmpty()).toList();
+  }
+
+  /** Returns nothing unless {@code file} is a store file with an unlisted replica or shard. */
+  Optional<UnlistedCopies> findUnlistedCopies(long fileId, FileRecord file) {
+    return suspectOwnerIds.contains(fileId) && !file.getIsLogSegment() && file.getSealedLength() > 0
+        ? UnlistedCopies.findCopies(fileId, file, inventories.values())
+        : Optional.empty();
   }
 
   boolean isErasureCoded(long fileId) {
@@ -473,8 +488,8 @@ final class ReplicaInventory {
             inventory
                 .streamIdsExcept(listedIndexesByName.getOrDefault(name, new BitSet()))
                 .forEach(id -> suspectReplicas.add(new UnlistedReplica(name, id))));
-    var unconfirmedIds = new TreeSet<Long>();
-    suspectReplicas.forEach(replica -> unconfirmedIds.addAll(findOwnerIds(replica)));
+    suspectReplicas.forEach(replica -> suspectOwnerIds.addAll(findOwnerIds(replica)));
+    var unconfirmedIds = new TreeSet<>(suspectOwnerIds);
     for (Map.Entry<Long, FileRecord> entry : listSuspectFiles()) {
       FileRecord file = entry.getValue();
       if (file.hasSealedLength() && isContradicted(entry.getKey(), file)) {

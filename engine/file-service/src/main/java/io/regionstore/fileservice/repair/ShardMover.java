@@ -174,18 +174,20 @@ final class ShardMover {
                           .addAllChecksums(file.getShards().getChecksumsList())));
     }
 
-    /** Replaces the shards with a replica on each of {@code targets}, if all of them succeed. */
-    CompletableFuture<Void> convertToReplicas(List<ServerStatus> targets, IntPredicate isIntact) {
-      List<RemoteServer> sources = client.getDirectory().getServers(file.getShards());
+    /**
+     * Decodes {@code layout} to a replica on each of {@code targets}, and commits if all succeed.
+     */
+    CompletableFuture<Void> convertToReplicas(
+        List<ServerStatus> targets, ShardLayout layout, IntPredicate isIntact) {
+      List<RemoteServer> sources = client.getDirectory().getServers(layout);
       List<Integer> order =
-          ErasureCode.fromLayout(file.getShards())
+          ErasureCode.fromLayout(layout)
               .streamIndexes()
               .sorted(Comparator.comparing(index -> !isIntact.test(index)))
               .toList();
-      BuildRequest request = createRequest(file.getShards(), sources, order).build();
-      FileRecord.Builder listed = file.toBuilder();
+      BuildRequest request = createRequest(layout, sources, order).build();
+      FileRecord.Builder listed = addReplicas(targets);
       for (ServerStatus target : targets) {
-        listed.addReplicas(FileRecords.createLocation(target));
         addBuild(
             builds.size(),
             new Build(client.getDirectory().getServer(target.getServerName()), request, sources));
@@ -193,6 +195,23 @@ final class ShardMover {
       return execute(
           listed,
           () -> responses.size() == targets.size() ? listed.clearShards() : file.toBuilder());
+    }
+
+    /** Lists the replicas of {@code holders}. They must match the checksums of listed shards. */
+    CompletableFuture<Void> relistReplicas(List<ServerStatus> holders) {
+      return file.hasShards()
+          ? convertToReplicas(holders, file.getShards(), _ -> false)
+          : replaceRecord(version, addReplicas(holders)).thenRun(() -> {});
+    }
+
+    private FileRecord.Builder addReplicas(List<ServerStatus> servers) {
+      List<String> listedNames = FileRecords.getServerNames(file);
+      return file.toBuilder()
+          .addAllReplicas(
+              servers.stream()
+                  .filter(server -> !listedNames.contains(server.getServerName()))
+                  .map(FileRecords::createLocation)
+                  .toList());
     }
 
     private Build planShardBuild(int shardIndex, RemoteServer target, IntPredicate isIntact) {

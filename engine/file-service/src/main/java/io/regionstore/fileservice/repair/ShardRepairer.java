@@ -5,7 +5,6 @@ import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.fileservice.catalog.ShardLayouts;
 import io.regionstore.fileservice.client.RemoteServer;
 import io.regionstore.fileservice.client.ServerDirectory;
-import io.regionstore.fileservice.erasure.ErasureCode;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.runtime.Futures;
@@ -50,13 +49,34 @@ final class ShardRepairer {
                     .orElseGet(Futures::completedVoid));
   }
 
+  /** Lists replicas from {@code copies}. Repair and conversion then continue as for any file. */
+  CompletableFuture<Void> restoreFile(long fileId, FileRecord file, UnlistedCopies copies) {
+    return mover.changeFile(
+        fileId,
+        file,
+        change ->
+            switch (copies) {
+              case UnlistedCopies.Replicas(var holders) -> change.relistReplicas(holders);
+              case UnlistedCopies.Shards(var layout, var intactIndexes) -> {
+                List<ServerStatus> targets = chooseReplicaTargets();
+                yield targets.isEmpty()
+                    ? Futures.completedVoid()
+                    : change.convertToReplicas(targets, layout, intactIndexes::contains);
+              }
+            });
+  }
+
   private Optional<Function<ShardMover.Change, CompletableFuture<Void>>> planRepair(
       FileRecord file, ShardHealth health) {
     IntPredicate isIntact = index -> health.states().get(index).isIntact();
     if (!health.isHealthy() && hasEnoughSources(health)) {
-      List<ServerStatus> replicaTargets = chooseReplicaTargets(health.code());
+      List<ServerStatus> replicaTargets =
+          directory.countMemberDomains() < health.code().getShardCount()
+              ? chooseReplicaTargets()
+              : List.of();
       if (replicaTargets.size() == FileRecords.REPLICA_COUNT) {
-        return Optional.of(change -> change.convertToReplicas(replicaTargets, isIntact));
+        return Optional.of(
+            change -> change.convertToReplicas(replicaTargets, file.getShards(), isIntact));
       }
       Map<Integer, RemoteServer> targetsByIndex = chooseShardTargets(health);
       if (!targetsByIndex.isEmpty()) {
@@ -79,10 +99,7 @@ final class ShardRepairer {
         >= health.code().getDataShardCount();
   }
 
-  private List<ServerStatus> chooseReplicaTargets(ErasureCode code) {
-    if (directory.countMemberDomains() >= code.getShardCount()) {
-      return List.of();
-    }
+  private List<ServerStatus> chooseReplicaTargets() {
     // Replicas take twice the space of shards, and must not take the last of it.
     Predicate<ServerStatus> isUnfit = it -> it.getIsSpaceLow() || it.getHasInvalidCertificate();
     Comparator<RemoteServer> order =
