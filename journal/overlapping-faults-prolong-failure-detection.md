@@ -76,3 +76,5 @@ two overlapped full disks on three or four of the four file servers, and each of
 In `MachineLossTest`, the two `appliesThePlainTimeout...` tests and `continuesTheTimeoutOfAServerAfterTheMasterIsKilled` failed before the fix.
 Its `keeps...` tests, which pass before and after, and `FailureDetectorTest` guard against false deaths.
 `recoversWithin2SecondsIfTheMasterPausesJustBeforeItsVerdict` and `SuccessivePausesTest` are expected failures.
+
+With the later [health policy](health-policy.md), only the case of eight pauses still fails.

@@ -41,6 +41,7 @@ public final class FailureDetector {
   private static final int SIGNIFICANT_DELAY_TICKS = 3;
 
   private static final int BLOCKED_TIMEOUT_FACTOR = 3;
+  private static final int TAKEOVER_PERIOD_FACTOR = 5;
   private static final int UNUSED_PEER_TIMEOUT_FACTOR = 3;
 
   /** Below the transport's idle timeout, because a blocked process accepts no new connection. */
@@ -65,12 +66,14 @@ public final class FailureDetector {
   private @Nullable Listener listener;
   private boolean isTickScheduled;
   private long lastTickNanos;
+  private long takeoverEndNanos;
 
   public FailureDetector(ProcessContext context) {
     this.context = context;
     loop = context.environment().getEventLoop();
     timeoutNanos = context.settings().get(MasterSettings.FAILURE_TIMEOUT).toNanos();
     tickNanos = Math.ceilDiv(timeoutNanos, TICKS_PER_TIMEOUT);
+    takeoverEndNanos = loop.getMonotonicNanos();
     survivedSilences = new SurvivedDelays(loop, timeoutNanos);
     survivedResponseDelays = new SurvivedDelays(loop, timeoutNanos);
   }
@@ -125,6 +128,15 @@ public final class FailureDetector {
     }
   }
 
+  /**
+   * A takeover loads the survivors before they have had any delay. A silence that begins during it
+   * therefore has at least half of the failure timeout, so that one verdict does not cause the
+   * next.
+   */
+  void recordTakeover() {
+    takeoverEndNanos = loop.getMonotonicNanos() + TAKEOVER_PERIOD_FACTOR * timeoutNanos;
+  }
+
   public void removePeer(Address address) {
     peersByAddress.remove(address);
   }
@@ -168,7 +180,7 @@ public final class FailureDetector {
       return Optional.empty();
     }
     Silence silence = peer.silence;
-    if (silence != null && silence.durationNanos >= computeSilenceTimeoutNanos(peer)) {
+    if (silence != null && silence.durationNanos >= computeSilenceTimeoutNanos(peer, silence)) {
       long silentMillis = silence.durationNanos / 1_000_000;
       Address witness = silence.inquiry == null ? null : silence.inquiry.findConfirmingWitness();
       if (witness != null && peer.isConnected && timeoutFactor <= 1) {
@@ -201,13 +213,13 @@ public final class FailureDetector {
   }
 
   /** On saturated CPUs, late responses precede the first long silence. */
-  private long computeSilenceTimeoutNanos(Peer peer) {
+  private long computeSilenceTimeoutNanos(Peer peer, Silence silence) {
     int peerCount = peersByAddress.size();
     long survivedNanos =
         Math.max(
             survivedSilences.computeMinTimeoutNanos(peer.address, peerCount),
             survivedResponseDelays.computeMinTimeoutNanos(peer.address, peerCount));
-    return Math.max(CONFIRMED_SILENCE_TICKS * tickNanos + peer.extensionNanos, survivedNanos);
+    return Math.max(silence.minTimeoutNanos + peer.extensionNanos, survivedNanos);
   }
 
   /** Ticks run only while a response is outstanding. */
@@ -254,7 +266,7 @@ public final class FailureDetector {
     if (silence.probe.isCompletedExceptionally() && canProbe) {
       sendProbe(peer, silence);
     }
-    long silenceTimeoutNanos = computeSilenceTimeoutNanos(peer);
+    long silenceTimeoutNanos = computeSilenceTimeoutNanos(peer, silence);
     askWitnessesIfDue(peer, silence, silenceTimeoutNanos);
     if (!silence.isSuspect
         && silence.durationNanos * CONFIRMED_SILENCE_TICKS
@@ -286,7 +298,13 @@ public final class FailureDetector {
   }
 
   private void beginSilence(Peer peer) {
-    peer.silence = new Silence(loop.getMonotonicNanos());
+    long nowNanos = loop.getMonotonicNanos();
+    peer.silence =
+        new Silence(
+            nowNanos,
+            nowNanos - takeoverEndNanos < 0
+                ? timeoutNanos / 2
+                : CONFIRMED_SILENCE_TICKS * tickNanos);
     sendProbe(peer, peer.silence);
   }
 
@@ -338,13 +356,15 @@ public final class FailureDetector {
   /** The time from a probe to the next response of any kind. */
   private static final class Silence {
     final long startNanos;
+    final long minTimeoutNanos;
     CompletableFuture<?> probe = Futures.completedVoid();
     long durationNanos;
     boolean isSuspect;
     @Nullable WitnessInquiry inquiry;
     long nextInquiryNanos;
 
-    Silence(long startNanos) {
+    Silence(long startNanos, long minTimeoutNanos) {
+      this.minTimeoutNanos = minTimeoutNanos;
       this.startNanos = startNanos;
     }
   }

@@ -234,6 +234,7 @@ public final class ServerMonitor {
 
   public void recordTakeover(long newOwnerId) {
     replayPeriod.recordTakeover();
+    detector.recordTakeover();
     requireNonNull(findSession(newOwnerId)).latency.beginGracePeriod();
   }
 

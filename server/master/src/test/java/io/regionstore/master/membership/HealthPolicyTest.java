@@ -134,6 +134,17 @@ class HealthPolicyTest {
     assertThat(cluster.getMasterRecord().getTerm()).isEqualTo(firstTerm);
   }
 
+  @ParameterizedTest
+  @CsvSource({"500, 500, 650", "6000, 140, 270"})
+  void waitsLongerForServerThatPausesDuringTakeover(
+      int delayMillis, long minMillis, long maxMillis) {
+    otherServers.getFirst().kill();
+    runForMillis(delayMillis);
+    server.pause();
+
+    assertThat(measureMillisUntil(Failpoint.TAKEOVER_LOG_FENCED)).isBetween(minMillis, maxMillis);
+  }
+
   @Test
   void keepsServersThatResumeOneByOneFromSharedPause() {
     server.pause();
