@@ -1,6 +1,7 @@
 package io.regionstore.coordinator;
 
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.jute.InputArchive;
 import org.apache.jute.OutputArchive;
 import org.apache.zookeeper.server.DataTree;
@@ -18,6 +19,9 @@ import org.apache.zookeeper.server.persistence.TxnLog.TxnIterator;
 class VerifiedDatabase extends ZKDatabase {
   private final DurableZooKeeperFiles files;
   private final long clusterId;
+
+  /** The transactions that were replayed or committed since the last snapshot. */
+  private final AtomicInteger appliedTransactionCount = new AtomicInteger();
 
   /** {@code clusterId} is the id that the data must have, or 0 if it is unknown. */
   VerifiedDatabase(DurableZooKeeperFiles files, long clusterId) {
@@ -39,6 +43,7 @@ class VerifiedDatabase extends ZKDatabase {
   /** ZooKeeper skips unreadable snapshots and parts of logs, and accepts most of the gaps. */
   @Override
   public long loadDataBase() throws IOException {
+    resetTxnCount();
     files.runUnlessFailed(
         () -> {
           long zxid = super.loadDataBase();
@@ -118,12 +123,28 @@ class VerifiedDatabase extends ZKDatabase {
   }
 
   /**
+   * Decides when a snapshot is due. ZooKeeper counts only the appends of this process, so the log
+   * of a member that restarts before each snapshot would grow without bound.
+   */
+  @Override
+  public int getTxnCount() {
+    return Math.max(super.getTxnCount(), appliedTransactionCount.get());
+  }
+
+  @Override
+  public void resetTxnCount() {
+    super.resetTxnCount();
+    appliedTransactionCount.set(0);
+  }
+
+  /**
    * A gap in the log is harmless to a tree if later transactions overwrite its effect. A follower
    * must not catch up across it, so the cache of proposals restarts after each mismatch of a
    * replay.
    */
   @Override
   public void addCommittedProposal(Request request) {
+    appliedTransactionCount.incrementAndGet();
     if (!getTree().hasMismatch()) {
       super.addCommittedProposal(request);
       return;

@@ -240,6 +240,20 @@ class VerifiedDatabaseTest {
     assertThat(database.getTree().getTreeDigest()).isEqualTo(leader.getTreeDigest());
   }
 
+  @Test
+  void countsReplayedTransactionsTowardNextSnapshot() throws IOException {
+    commitCreation("/first");
+    saveSnapshot();
+    commitCreation("/second");
+    restartDatabase();
+    commitCreation("/third");
+    restartDatabase();
+
+    assertThat(database.getTxnCount()).isEqualTo(2);
+    database.rollLog();
+    assertThat(database.getTxnCount()).isZero();
+  }
+
   private void assertNamesAfterTruncation(long zxid, String... expectedNames) throws IOException {
     database.truncateLog(zxid);
     assertThat(listNames()).containsExactly(expectedNames);
