@@ -25,3 +25,12 @@ With three servers and six clients there was no such difference, and the goodput
 
 Once small writes to a server take over 32 ms, the client now paces its reads and writes to that server at a sixth of that latency, up to 24 ms. A longer queue thus makes a row cheaper.
 The first version let such a request reach 64 KiB in a window of 16 KiB, and `OverloadTest` found unknown outcomes. It is now limited to a quarter of the window.
+
+Three alternating pairs, with 8 clients on 12 cores beside another cluster. The warm-up of 25 s is too short, so the capacities are low, above all those of 7cceb033, and **the shares are overstated**.
+
+| load | goodput of 7cceb033 (capacity) | of `ee9b452f` | seconds to recover |
+| --- | --- | --- | --- |
+| 1.5 times | 109% (349,000); 93% (473,000) | 91% (458,000), with 4% unsent; 101% (509,000) | 1; 1 against 2; 1 |
+| 3 times, with a saturated generator and 9 and 15% unsent | 92% (448,000) | 88% (486,000) | 1 against 2, but its last second had 50 ms again |
+
+So these runs show no gain of the pacing in an overload. The first restart with it had about 130 rows in a write request and a longest p99 of 12 s, against stalls of about 20 s before, but other changes lay between.

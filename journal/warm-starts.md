@@ -72,3 +72,21 @@ These servers had no warm-up unless they had no cache. Five of the runs also had
 `Placement` divides a server's region count by its weight, so a drain follows the slow start. Takeovers already avoided new processes.
 That alone would load the three oldest of five servers with everything, so a new server is also not ready, and blocks `node check-stop`, until its weight is nearly full.
 Waiting 25 s for each of 600 servers would take four hours. The wait therefore applies only while new servers together lack 3% of the cluster's weight.
+
+`rolling-restart` ran once per version on a busy host, without a failed request. Its worst second had a p99 of 424 ms without the warm-up beside the cache.
+With it, and half as many vehicles, that was 198 ms, and 9 of about 190 seconds exceeded 100 ms. **The target is missed.** The host withheld 125 and 75 CPU seconds.
+
+## The restart against 7cceb033
+
+Three alternating pairs with `--build` and `--vehicles 50000 --warmup 10s --baseline 1s --duration 20s --recovery 15s`, with the generator on 4 cores, beside another cluster. No audit found a violation.
+
+| | 7cceb033 | `ee9b452f` | target |
+| --- | --- | --- | --- |
+| Serving after, s | 18.6; 14.8; 15.4 | 8.1; 8.4; 8.8 | 6 |
+| Longest stall, s | 37; 25; 26 | 17; 16; 19 | |
+| Failed or unsent operations | 249,143; 69,202; 106,785 | 41,825; 0; 45,004 | |
+| p99 within 50 ms | Not in 35 s | Not in 35 s | 25 s |
+
+**Both targets are missed.** Two of the new runs had more failovers than the restart explains, and in all three the rate fell below 100,000 rows/s about 29 s after the kill. Neither that nor the failures were traced.
+One earlier run, alone and without `--build`, served in its sixth second, had no backlog after 24 s, and then had a second wave of compilation on four cores.
+A server with load from its start skips the simulated warm-up since then, on the guess that it caused that wave. The series does not confirm the guess, and the skip was not measured alone.
