@@ -25,6 +25,16 @@ public final class NumericColumn {
             .build();
   }
 
+  private NumericColumn(String family, AggregateInput input) {
+    this.family = family;
+    this.input = input;
+  }
+
+  /** Returns a column in which a value with a fraction does not parse. */
+  public NumericColumn withIntegersOnly() {
+    return new NumericColumn(family, input.toBuilder().setRequiresIntegers(true).build());
+  }
+
   /** Values are decimal text, such as {@code -12}, {@code 38.5} or {@code 1e-3}. */
   public static NumericColumn ofText(String family, byte[] qualifier) {
     return new NumericColumn(family, qualifier, ValueEncoding.DECIMAL_TEXT, "");

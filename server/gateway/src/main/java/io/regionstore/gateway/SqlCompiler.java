@@ -61,6 +61,7 @@ final class SqlCompiler {
   private final List<Function<Row, Value>> rowOutputs = new ArrayList<>();
   private final List<Function<AggregateGroup, Value>> groupOutputs = new ArrayList<>();
   private final List<String> inputTexts = new ArrayList<>();
+  private final List<String> outputFamilies = new ArrayList<>();
   private Scan scan = Scan.ALL;
   private @Nullable String seriesText;
   private @Nullable String bucketText;
@@ -107,6 +108,7 @@ final class SqlCompiler {
         conditions,
         isAggregate ? createAggregation() : null,
         columns,
+        outputFamilies,
         rowOutputs,
         groupOutputs);
   }
@@ -175,6 +177,7 @@ final class SqlCompiler {
     } else if (cell.matches()) {
       String family = cell.group(1);
       String qualifier = cell.group(2);
+      outputFamilies.add(family);
       rowOutputs.add(
           row ->
               row.getCell(family, qualifier)
@@ -244,11 +247,12 @@ final class SqlCompiler {
     String source = isJson ? json.group(1) : cast.group(1);
     Matcher string = STRING_CAST.matcher(source);
     Matcher cell = requireMatch(CELL, string.matches() ? string.group(1) : source, "the column");
-    return new NumericInput(
+    NumericColumn column =
         isJson
             ? NumericColumn.ofJsonField(cell.group(1), cell.group(2), json.group(2))
-            : NumericColumn.ofText(cell.group(1), cell.group(2)),
-        cast.group(2).equalsIgnoreCase("INT64"));
+            : NumericColumn.ofText(cell.group(1), cell.group(2));
+    boolean isInteger = cast.group(2).equalsIgnoreCase("INT64");
+    return new NumericInput(isInteger ? column.withIntegersOnly() : column, isInteger);
   }
 
   private Aggregation createAggregation() {

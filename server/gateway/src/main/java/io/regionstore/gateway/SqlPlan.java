@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * each of {@code columns}.
  *
  * @param aggregation null if the query returns rows
+ * @param outputFamilies the families that {@code rowOutputs} read
  */
 record SqlPlan(
     String tableName,
@@ -23,6 +24,7 @@ record SqlPlan(
     List<SqlCondition> conditions,
     @Nullable Aggregation aggregation,
     List<ColumnMetadata> columns,
+    List<String> outputFamilies,
     List<Function<Row, Value>> rowOutputs,
     List<Function<AggregateGroup, Value>> groupOutputs) {
   /** Returns the scan that the conditions select with {@code parameters}. */

@@ -8,8 +8,10 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.concurrent.CompletableFuture;
 import net.sf.jsqlparser.parser.CCJSqlParser;
+import net.sf.jsqlparser.parser.CCJSqlParserConstants;
 import net.sf.jsqlparser.parser.CCJSqlParserUtil;
 import net.sf.jsqlparser.parser.ParseException;
+import net.sf.jsqlparser.parser.Token;
 import net.sf.jsqlparser.parser.TokenMgrException;
 import net.sf.jsqlparser.statement.Statements;
 import net.sf.jsqlparser.statement.select.PlainSelect;
@@ -51,6 +53,28 @@ final class SqlPlanCache {
     return plan;
   }
 
+  /**
+   * Removes blank lines, at which the parser would end the statement. Rejects CASE and nested
+   * subscripts, which no supported query has, and which take exponential time to parse.
+   */
+  private static void filterTokens(CCJSqlParser parser) {
+    boolean isInSubscript = false;
+    for (int index = 1; parser.getToken(index).kind != CCJSqlParserConstants.EOF; index++) {
+      Token token = parser.getToken(index);
+      Statuses.checkSupported(token.kind != CCJSqlParserConstants.K_CASE, "CASE");
+      if (token.image.equals("[")) {
+        Statuses.checkSupported(!isInSubscript, "a nested subscript");
+        isInSubscript = true;
+      } else if (token.image.equals("]")) {
+        isInSubscript = false;
+      }
+      while (parser.getToken(index + 1).kind == CCJSqlParserConstants.ST_SEMICOLON
+          && token.next.image.isBlank()) {
+        token.next = parser.getToken(index + 2);
+      }
+    }
+  }
+
   private SqlPlan compileQuery(String query) {
     Statuses.checkSupported(
         CCJSqlParserUtil.getNestingDepth(query) <= MAX_NESTING_DEPTH,
@@ -58,6 +82,7 @@ final class SqlPlanCache {
     CCJSqlParser parser = CCJSqlParserUtil.newParser(query);
     loop.execute(() -> loop.schedule(PARSE_TIMEOUT, () -> parser.interrupted = true));
     try {
+      filterTokens(parser);
       Statements statements = parser.Statements();
       if (statements.size() == 1 && statements.get(0) instanceof PlainSelect select) {
         return SqlCompiler.compileSelect(select);

@@ -12,6 +12,7 @@ import io.regionstore.client.PageReader;
 import io.regionstore.client.Row;
 import io.regionstore.client.Scan;
 import io.regionstore.client.ScanPage;
+import io.regionstore.client.Selection;
 import io.regionstore.runtime.Futures;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -19,6 +20,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -70,7 +73,12 @@ final class SqlResultReader {
     Aggregation aggregation = plan.aggregation();
     if (aggregation == null) {
       PageReader rows = table.newPageReader(scan);
-      pageReader = () -> rows.readPage().thenApply(this::convertRows);
+      var uncheckedFamilies = new TreeSet<>(plan.outputFamilies());
+      pageReader =
+          () ->
+              rows.readPage()
+                  .thenCompose(page -> checkFamilies(table, uncheckedFamilies, page))
+                  .thenApply(this::convertRows);
     } else {
       AggregateReader groups = table.newAggregateReader(scan, aggregation);
       pageReader = () -> readGroups(groups, aggregation);
@@ -84,6 +92,28 @@ final class SqlResultReader {
 
   boolean isFinished() {
     return isFinished;
+  }
+
+  /**
+   * The scan selects every family, so an unknown one would only yield NULLs. A get that names the
+   * families without a cell in the first row fails for such a family.
+   */
+  private static CompletableFuture<ScanPage> checkFamilies(
+      AsyncTable table, Set<String> uncheckedFamilies, ScanPage page) {
+    if (page.rows().isEmpty()) {
+      return CompletableFuture.completedFuture(page);
+    }
+    Row row = page.rows().getFirst();
+    row.getCells().forEach(cell -> uncheckedFamilies.remove(cell.family()));
+    if (uncheckedFamilies.isEmpty()) {
+      return CompletableFuture.completedFuture(page);
+    }
+    Selection selection = Selection.NEWEST.withKeysOnly();
+    for (String family : uncheckedFamilies) {
+      selection = selection.withFamily(family);
+    }
+    uncheckedFamilies.clear();
+    return table.get(row.getKey(), selection).thenApply(_ -> page);
   }
 
   private List<ResultRow> convertRows(ScanPage page) {

@@ -10,8 +10,10 @@ import com.google.bigtable.v2.FeatureFlags;
 import com.google.bigtable.v2.PartialResultSet;
 import com.google.bigtable.v2.PingAndWarmRequest;
 import com.google.bigtable.v2.PingAndWarmResponse;
+import com.google.bigtable.v2.ProtoRows;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.ReadRowsResponse;
+import com.google.bigtable.v2.Value;
 import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.grpc.ManagedChannel;
@@ -42,6 +44,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -160,10 +163,7 @@ class GatewayTest {
     for (int key = 10; key < 40; key += 2) {
       table.put(Integer.toString(key), "f", "q", "v".repeat(600_000));
     }
-    var request =
-        ExecuteQueryRequest.newBuilder()
-            .setInstanceName("projects/p/instances/i")
-            .setPreparedQuery(ByteString.copyFromUtf8(query.formatted(table.getName())));
+    ExecuteQueryRequest.Builder request = createQuery(query.formatted(table.getName()));
     List<PartialResultSet> results = readResults(request);
     assertThat(results).hasSizeGreaterThan(1);
     for (int index = 0; index < results.size(); index++) {
@@ -171,6 +171,47 @@ class GatewayTest {
               joinBatches(readResults(request.setResumeToken(results.get(index).getResumeToken()))))
           .isEqualTo(joinBatches(results.subList(index + 1, results.size())));
     }
+  }
+
+  @Test
+  void rejectsQueriesThatItCannotAnswerExactly() {
+    Table table = createTable("inexact");
+    table.put("a", "f", "q", "1.5");
+    table.put("b", "f", "q", "2.5");
+    Map.of(
+            "g['q']",
+            "NOT_FOUND: table 'inexact' has no family 'g'",
+            "f['q'], inexact.f['q']",
+            "NOT_FOUND: table 'inexact' has no family 'inexact.f'",
+            "SUM(CAST(f['q'] AS INT64))",
+            "expected an integer",
+            "f" + "[".repeat(40),
+            "UNIMPLEMENTED: a nested subscript",
+            "CASE WHEN ".repeat(40),
+            "UNIMPLEMENTED: CASE")
+        .forEach(
+            (output, expectedMessage) ->
+                assertThatThrownBy(
+                        () -> readResults(createQuery("SELECT " + output + " FROM inexact")))
+                    .hasMessageContaining(expectedMessage));
+  }
+
+  @Test
+  void ignoresBlankLinesOutsideOfTextInAQuery() throws IOException {
+    Table table = createTable("spaced");
+    table.put("a\n\n\nb", "f", "q", "2.0");
+    table.put("c", "f", "q", "5");
+    String query =
+        "SELECT SUM(CAST(f['q'] AS INT64)) FROM spaced\n\n\nWHERE _key = 'a\n\n\nb';\n\n\n\n";
+    assertThat(ProtoRows.parseFrom(joinBatches(readResults(createQuery(query)))).getValuesList())
+        .map(Value::getIntValue)
+        .containsExactly(2L);
+  }
+
+  private static ExecuteQueryRequest.Builder createQuery(String query) {
+    return ExecuteQueryRequest.newBuilder()
+        .setInstanceName("projects/p/instances/i")
+        .setPreparedQuery(ByteString.copyFromUtf8(query));
   }
 
   private static List<PartialResultSet> readResults(ExecuteQueryRequest.Builder request) {

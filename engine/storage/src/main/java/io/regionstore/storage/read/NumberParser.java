@@ -25,6 +25,15 @@ final class NumberParser {
   /** Returns null if the JSON field of {@code input} is absent or null. */
   static @Nullable BigDecimal parseValue(
       AggregateInput input, byte[] array, int offset, int length) {
+    BigDecimal number = decodeValue(input, array, offset, length);
+    if (input.getRequiresIntegers() && number != null && number.stripTrailingZeros().scale() > 0) {
+      throw new NumberFormatException();
+    }
+    return number;
+  }
+
+  private static @Nullable BigDecimal decodeValue(
+      AggregateInput input, byte[] array, int offset, int length) {
     return switch (input.getEncoding()) {
       case DECIMAL_TEXT ->
           parseText(new String(array, offset, length, StandardCharsets.ISO_8859_1));
@@ -39,8 +48,11 @@ final class NumberParser {
   /** Returns what {@link #parseValue} accepts, for an error message. */
   static String describeExpectedValue(AggregateInput input) {
     String decimal =
-        "a decimal number (at most %d characters, and an exponent within %d of 0)"
-            .formatted(MAX_TEXT_LENGTH, MAX_SCALE);
+        "%s (at most %d characters, and an exponent within %d of 0)"
+            .formatted(
+                input.getRequiresIntegers() ? "an integer" : "a decimal number",
+                MAX_TEXT_LENGTH,
+                MAX_SCALE);
     return switch (input.getEncoding()) {
       case DECIMAL_TEXT -> decimal;
       case BIG_ENDIAN_INT64 -> "an 8-byte integer";
@@ -62,14 +74,15 @@ final class NumberParser {
     if (text.length() > MAX_TEXT_LENGTH) {
       throw new NumberFormatException();
     }
-    var number = new BigDecimal(text.trim());
+    // trim() would also remove the leading zero bytes of a binary integer.
+    var number = new BigDecimal(text.strip());
     if (number.scale() < -MAX_SCALE || number.scale() > MAX_SCALE) {
       throw new NumberFormatException();
     }
     return number;
   }
 
-  /** Parses no further than the first top-level member that is named {@code field}. */
+  /** Parses one token past the first top-level member that is named {@code field}. */
   private static @Nullable BigDecimal parseJsonField(
       String field, byte[] array, int offset, int length) {
     try (JsonParser parser = JSON_FACTORY.createParser(array, offset, length)) {
@@ -79,7 +92,10 @@ final class NumberParser {
       for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
         JsonToken token = parser.nextToken();
         if (name.equals(field)) {
-          return token == JsonToken.VALUE_NULL ? null : parseText(parser.getText());
+          BigDecimal number = token == JsonToken.VALUE_NULL ? null : parseText(parser.getText());
+          // The parser ends a number at any other character, as in 0x10, and fails only here.
+          parser.nextToken();
+          return number;
         }
         parser.skipChildren();
       }

@@ -74,6 +74,11 @@ class AggregateTest {
             "{'speed': true}",
             "{'speed': [1]}",
             "{'a': 1",
+            "\0\0\0\0\0\0\0" + "7",
+            "{'speed': 0x10}",
+            "{'speed': 38,5}",
+            "{'speed': 2027-01-09}",
+            "{'speed': 12",
             "{'speed' 1}")) {
       rowCount = 0;
       writeText(value.replace('\'', '"'));
