@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.regionstore.log.LogService;
 import io.regionstore.master.membership.ServerMonitor;
 import io.regionstore.master.membership.ServerSession;
+import io.regionstore.master.store.MetadataRow;
 import io.regionstore.master.store.MetadataState;
 import io.regionstore.master.store.MetadataStore;
 import io.regionstore.master.store.RowChange;
@@ -72,15 +73,27 @@ public final class Reconciler {
   public void start() {
     store.addListener(this::processChanges);
     monitor.addReportListener(this::processReport);
-    if (state.getOwnerIds().stream().anyMatch(this::hasSeveralUnclaimedBatches)) {
-      monitor.getReplayPeriod().recordBulkTakeover();
-    }
+    Collection<MetadataRow> rows = state.getRows();
+    term.runInBackground(
+        term.computeInBackground(() -> hasSeveralUnclaimedBatches(rows))
+            .thenAccept(
+                isBulkTakeover -> {
+                  if (isBulkTakeover) {
+                    monitor.getReplayPeriod().recordBulkTakeover();
+                  }
+                }),
+        "finding unclaimed regions");
   }
 
-  /** Returns whether an earlier term has left {@code ownerId} in the middle of a bulk takeover. */
-  private boolean hasSeveralUnclaimedBatches(long ownerId) {
-    return needsSeveralBatches(
-        state.getOwnedRegions(ownerId).stream().filter(Reconciler::awaitsClaim).toList());
+  /** Returns whether an earlier term has left an owner in the middle of a bulk takeover. */
+  private static boolean hasSeveralUnclaimedBatches(Collection<MetadataRow> rows) {
+    return rows.stream()
+        .map(MetadataRow::getRegion)
+        .filter(Reconciler::awaitsClaim)
+        .collect(Collectors.groupingBy(RegionRecord::getOwnerId))
+        .values()
+        .stream()
+        .anyMatch(Reconciler::needsSeveralBatches);
   }
 
   private static boolean awaitsClaim(RegionRecord record) {

@@ -38,7 +38,7 @@ public final class MetadataFollower {
   /** Has only some rows. */
   private record Incomplete(MetadataState state) implements Copy {}
 
-  private record Complete(MetadataReplica replica) implements Copy {}
+  private record Complete(MetadataReplica replica, boolean hasCaughtUp) implements Copy {}
 
   private final ProcessContext context;
   private final EventLoop loop;
@@ -68,15 +68,18 @@ public final class MetadataFollower {
     return followedTerm;
   }
 
+  /**
+   * Returns false until the backlog of the first copy is applied, which the log may have dropped.
+   */
   public boolean hasReplica() {
-    return copy instanceof Complete;
+    return copy instanceof Complete complete && complete.hasCaughtUp;
   }
 
   /** Stops following, and gives the caller the copy if it is complete. */
   public Optional<MetadataReplica> takeReplica() {
     Copy lastCopy = copy;
     stop();
-    return lastCopy instanceof Complete(var replica) ? Optional.of(replica) : Optional.empty();
+    return lastCopy instanceof Complete(var replica, _) ? Optional.of(replica) : Optional.empty();
   }
 
   public void stop() {
@@ -142,6 +145,10 @@ public final class MetadataFollower {
                 if (failure != null && isCurrent()) {
                   copy = createEmptyCopy(); // The page may be half applied.
                   request.clearPosition();
+                } else if (isCurrent()
+                    && !response.getHasMore()
+                    && copy instanceof Complete(var replica, _)) {
+                  copy = new Complete(replica, /* hasCaughtUp= */ true);
                 }
               });
     }
@@ -151,7 +158,7 @@ public final class MetadataFollower {
         return Futures.completedVoid();
       }
       switch (copy) {
-        case Complete(var replica) -> replica.applyEntry(decodePage(page), page.getLsn());
+        case Complete(var replica, _) -> replica.applyEntry(decodePage(page), page.getLsn());
         case Incomplete(var state) -> {
           decodePage(page).getRowsByKey().values().forEach(state::loadRow);
           if (page.hasLsn()) {
@@ -171,7 +178,8 @@ public final class MetadataFollower {
                 if (isCurrent()) {
                   copy =
                       new Complete(
-                          new MetadataReplica(publisher, request.getPosition().getLogId(), lsn));
+                          new MetadataReplica(publisher, request.getPosition().getLogId(), lsn),
+                          /* hasCaughtUp= */ false);
                   LOGGER.info(
                       "{} has copied {} regions, and follows term {}",
                       context.name(),
