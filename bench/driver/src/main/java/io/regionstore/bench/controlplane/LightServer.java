@@ -55,6 +55,9 @@ final class LightServer implements AutoCloseable {
   static final int SHARD_COUNT = 4;
   private static final int CONCURRENT_CATALOG_WRITES = 64;
 
+/** No master assigns or revokes this id, so no file is swept before its commit. */
+private static final long FILE_CREATOR_ID = 1L << 40;
+
   /**
    * Hundreds of event loops share one JVM and its CPUs, and a light server cannot recover from a
    * verdict.
@@ -114,7 +117,7 @@ final class LightServer implements AutoCloseable {
     openFile =
         FileRecord.newBuilder()
             .setFormatVersion(1)
-            .setCreatorId(1)
+            .setCreatorId(FILE_CREATOR_ID)
             .addAllReplicas(
                 clusterProcesses.stream()
                     .filter(it -> it.role() == Role.FILE_SERVER)
