@@ -55,8 +55,8 @@ final class LightServer implements AutoCloseable {
   static final int SHARD_COUNT = 4;
   private static final int CONCURRENT_CATALOG_WRITES = 64;
 
-/** No master assigns or revokes this id, so no file is swept before its commit. */
-private static final long FILE_CREATOR_ID = 1L << 40;
+  /** No master assigns or revokes this id, so no file is swept before its commit. */
+  private static final long FILE_CREATOR_ID = 1L << 40;
 
   /**
    * Hundreds of event loops share one JVM and its CPUs, and a light server cannot recover from a

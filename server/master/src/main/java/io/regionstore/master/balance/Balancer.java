@@ -120,7 +120,10 @@ public final class Balancer {
     int moveLimit = term.getSetting(MasterSettings.BALANCER_MAX_MOVES);
     int evictionLimit = Math.clamp((long) EVICTION_LIMIT_FACTOR * moveLimit, 0, Integer.MAX_VALUE);
     int pendingCount = mover.listPendingMoves().size();
-    int maxMoveCount = replayPeriod.isBalancingSuspended() ? 0 : moveLimit - pendingCount;
+    int maxMoveCount =
+        replayPeriod.isBalancingSuspended() || monitor.areRatesIncomplete()
+            ? 0
+            : moveLimit - pendingCount;
     planning =
         term.computeInBackground(
                 () -> snapshot.computePlan(evictionLimit - pendingCount, maxMoveCount))

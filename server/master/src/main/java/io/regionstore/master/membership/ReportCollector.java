@@ -25,8 +25,11 @@ final class ReportCollector {
   /** When the first reports so far would have been due within the bound. */
   private long firstReportsEndNanos;
 
+  private long ratesCompleteNanos;
+
   ReportCollector(MasterTerm term, MetadataState state) {
     firstReportsEndNanos = term.getNowNanos();
+    ratesCompleteNanos = firstReportsEndNanos;
     this.term = term;
     this.state = state;
   }
@@ -74,7 +77,12 @@ final class ReportCollector {
     if (turnNanos - term.getNowNanos() > 0) {
       session.isFirstReportDeferred = true;
       session.nextReportNanos = turnNanos;
+      ratesCompleteNanos = turnNanos + getReportInterval().plus(MIN_REPORT_INTERVAL).toNanos();
     }
+  }
+
+  boolean areRatesIncomplete() {
+    return term.getNowNanos() - ratesCompleteNanos < 0;
   }
 
   void markReportDue(ServerSession session) {

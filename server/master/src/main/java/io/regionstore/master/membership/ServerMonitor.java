@@ -228,6 +228,13 @@ public final class ServerMonitor {
         .toList();
   }
 
+  /**
+   * Returns whether only some servers have sent this term the two reports that give their rates.
+   */
+  public boolean areRatesIncomplete() {
+    return reports.areRatesIncomplete();
+  }
+
   public Duration getReportInterval() {
     return reports.getReportInterval();
   }

@@ -13,6 +13,8 @@ import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.FamilySchema;
+import io.regionstore.protocol.FamilyTimeRange;
+import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.FileReferences;
 import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.GetResponse;
@@ -249,8 +251,15 @@ public final class MetadataRegion implements MetadataStorage {
     return host.writeImmediately(request);
   }
 
+  /** Pages hold uncompressed cells. A file of format version 1 states only its stored size. */
   private boolean hasManyPages() {
-    return FileReferences.sumSizes(getRecord().getFilesList())
+    List<FileReference> files = getRecord().getFilesList();
+    long cellBytes =
+        files.stream()
+            .flatMap(file -> file.getFamilyTimeRangesList().stream())
+            .mapToLong(FamilyTimeRange::getCellBytes)
+            .sum();
+    return Math.max(cellBytes, FileReferences.sumSizes(files))
         >= MIN_CONCURRENT_PAGE_COUNT * term.getSetting(StorageSettings.SCAN_PAGE_SIZE);
   }
 
