@@ -43,6 +43,9 @@ At 168,000 rows/s, with the servers on 8 CPUs and the generator on 4, before the
 | `machine-pause`: longest stall | 2,318 to 5,512 ms | 405 ms | 1 |
 | `slow-server`: until the p99 stays within 50 ms | 5 to 18 s | 1 s | 6 |
 
+With the final rules, `power-loss` stalled for 623 ms (6 s stolen) and `partition` for 506 ms (1 s), so both **missed** the 500 ms. In both, the verdict came after the minimum silence,
+and the regions were reassigned under 40 ms later. No alternating series was run.
+
 This change's own part is the time until the verdict. With all processes and a generator of 3,000 rows/s on 2 CPUs, in ms:
 
 | fault, 10 s after the previous one | 7cceb033 | first version | with the rule on late heartbeats |
@@ -52,7 +55,7 @@ This change's own part is the time until the verdict. With all processes and a g
 | The active master is stopped, twice | 1,029; 971 | 268; 494 | 1,053; 379 |
 | Two region servers are killed, 4 s apart | 822; 259 | 217; 271 | 246; 109 |
 
-Each takeover saturates those CPUs, which is why later verdicts take longer.
+Each takeover saturates those CPUs, which is why later verdicts take longer. With TLS, the two stopped masters took 2.6 and 2.7 s there, and 249 and 240 ms in an idle cluster.
 
 ### False verdicts
 
@@ -82,6 +85,7 @@ A simulated pause stops the probes' thread too. Tests that used it for a busy pr
 - A real pause of over 150 ms can now cost a failover, where it used to cost only its duration.
 - A machine that fails within 10 s of an overload or of its own earlier pause is detected later, after up to 6 s. `SuccessivePausesTest.recoversWithin2SecondsFromEightPauses` takes 2.9 s, down from 5.9 s, and is expected to fail.
 - The first verdict has no earlier delay to learn from, and a process without a second observer has the full timeout.
+- Above 160 processes, each gets its heartbeat only in every second round or later, which adds up to 300 ms at 600.
 - One blocked event loop gets all shards of its process fenced.
 - The master's append is small. On congested links it can pass while large ones stall, and only the doubling of the timeout then limits the fences. No real link was throttled to test that.
 - Repeated pauses of under 45 ms are not measured. The balancer's [weights](slow-servers.md) still handle servers that are slow without pauses, with thresholds of their own.
