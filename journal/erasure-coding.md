@@ -56,8 +56,8 @@ Random placement loses files with almost any four disks. The hash rings of the c
 The groups change with the members. Rebuilt and rebalanced shards leave their groups, and nothing moves them back: by estimate, each lost disk adds 8 points until its files expire.
 
 With sources chosen by their running builds, the simulation rebuilds at 16.3 times `file-server.repair-rate`, which is 83% of what the sources' throttles allow: 5.07 hours for 20 TB.
-Real processes have not confirmed that rate. Under load, 260 MB took 7 to 8 s including detection and `check`. The only run of `bench/measure-erasure-coding rebuild` had 18 processes on two cores,
-and rebuilt 7 MB in 0.65 s, which is too little to show a sustained rate.
+Real processes have not confirmed that rate. Under load, 260 MB took 7 to 8 s including detection and `check`. The first run of `bench/measure-erasure-coding rebuild` had 18 processes on two cores,
+and rebuilt 7 MB in 0.65 s, which is too little to show a sustained rate. [Later runs](storage-and-query-check.md#rebuild-rate) reached 64 and 74% of the throttles' limit.
 
 ## Library
 
