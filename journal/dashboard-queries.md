@@ -43,3 +43,14 @@ them. The suspect, not profiled, is one JSON parser per cell.
 
 On 12 undisturbed cores, with 10 vehicles, 100 days and 1,000,000 rows, the same queries took 2.0, 0.8, 2,008, 20, 15
 and 97 ms. A run there with 2,000 vehicles, 2,000,000 rows and 15 repeats did not finish within its limit of 60 s.
+
+## JSON templates and aggregates by block
+
+`ColumnarBenchmark FLEET:50` measured 1,594 ns of CPU time per aggregated row in row blocks and 1,137 ns in columnar
+blocks, where a scan took 351 and 424 ns. Two changes followed, whose separate gains were not measured:
+
+- The parser derives up to 8 templates per page and input: the literals between an object's scalars. An object that
+  matches one needs no parser. Any other goes to the parser, which thus still decides every error.
+- An aggregate takes the plain rows of a block together, without the merge, also under a time range.
+
+Columnar values are still rebuilt as text before the field is read.

@@ -1,10 +1,14 @@
 package io.regionstore.storage;
 
+import com.google.protobuf.ByteString;
+import io.regionstore.protocol.AggregateInput;
+import io.regionstore.protocol.AggregateRequest;
 import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.ColumnSelector;
 import io.regionstore.protocol.FileReferences;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.ScanRequest;
+import io.regionstore.protocol.ValueEncoding;
 import io.regionstore.storage.TestData.Row;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -27,10 +31,13 @@ final class ColumnarBenchmark {
   private static final int ROW_COUNT = 60_000;
   private static final int READ_COUNT = 4_000;
   private static final int ROUND_COUNT = 5;
+  private static final int SCAN_COUNT = 8;
+  private static final String SPEED_FIELD = "speed_kmh";
 
   private final EngineFixture fixture;
   private final TestRegion region;
   private final List<String> keys;
+  private final boolean hasSpeedField;
   private final SplittableRandom random = new SplittableRandom(1);
   private final Map<String, Double> figures = new LinkedHashMap<>();
 
@@ -45,6 +52,7 @@ final class ColumnarBenchmark {
                 "storage.block-cache-size",
                 "2MiB"));
     region = new TestRegion(fixture, KeyRange.ALL);
+    hasSpeedField = rows.getFirst().cells().getFirst().value().contains(SPEED_FIELD + "\":");
     keys = rows.stream().map(Row::key).toList();
     rows.forEach(row -> region.writeRow(row.key(), row.cells().toArray(TestData.Cell[]::new)));
     region.flushMemtables();
@@ -98,6 +106,34 @@ final class ColumnarBenchmark {
             .setQualifier(TestData.toByteString(RowShape.getQualifier(0)));
     measurePhase(
         "column", 1, keys.size(), () -> scanAllRows(CellSelection.newBuilder().addColumns(column)));
+    ScanRequest latestRows =
+        ScanRequest.newBuilder()
+            .setIsReverse(true)
+            .setSeriesPrefixLength(Long.BYTES)
+            .setMaxSeriesRowCount(1)
+            .build();
+    int seriesCount =
+        (int) keys.stream().map(key -> key.substring(0, Long.BYTES)).distinct().count();
+    measurePhase(
+        "latest", SCAN_COUNT, SCAN_COUNT * seriesCount, () -> scanAllPages(latestRows.toBuilder()));
+    if (hasSpeedField) {
+      AggregateInput.Builder speed =
+          AggregateInput.newBuilder()
+              .setFamilyId(1)
+              .setQualifier(column.getQualifier())
+              .setEncoding(ValueEncoding.JSON_FIELD)
+              .setJsonField(SPEED_FIELD);
+      ScanRequest aggregate =
+          ScanRequest.newBuilder()
+              .setSelection(CellSelection.newBuilder().addColumns(column))
+              .setAggregate(AggregateRequest.newBuilder().addInputs(speed))
+              .build();
+      measurePhase(
+          "aggregate",
+          SCAN_COUNT,
+          SCAN_COUNT * keys.size(),
+          () -> scanAllPages(aggregate.toBuilder()));
+    }
   }
 
   private void readRandomRow() {
@@ -121,11 +157,20 @@ final class ColumnarBenchmark {
   }
 
   private void scanAllRows(CellSelection.Builder selection) {
-    ScanRequest.Builder request =
-        ScanRequest.newBuilder().setSelection(selection).setAllowsLongPage(true);
+    scanAllPages(ScanRequest.newBuilder().setSelection(selection));
+  }
+
+  private void scanAllPages(ScanRequest.Builder request) {
+    request.setAllowsLongPage(true);
+    ByteString resumeKey;
     do {
-      request.setStartKey(region.scanPage(request.build()).getResumeKey());
-    } while (!request.getStartKey().isEmpty());
+      resumeKey = region.scanPage(request.build()).getResumeKey();
+      if (request.getIsReverse()) {
+        request.setEndKey(resumeKey);
+      } else {
+        request.setStartKey(resumeKey);
+      }
+    } while (!resumeKey.isEmpty());
   }
 
   private void measurePhase(String name, int repeatCount, int unitCount, Runnable action) {

@@ -147,6 +147,9 @@ public final class FileCursor extends SourceCursor {
 
   @Override
   public int copyPlainRows(PageRequest request, @Nullable Slice stopKey) {
+    if (block == null) {
+      return 0;
+    }
     SortedBlock rows = decodeValues();
     if (!rows.describeRows().isSelectedBy(request.filter())) {
       return 0;

@@ -1,11 +1,7 @@
 package io.regionstore.storage.read;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import io.regionstore.protocol.AggregateInput;
 import io.regionstore.storage.row.Bytes;
-import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
@@ -17,30 +13,33 @@ final class NumberParser {
 
   private static final int MAX_SCALE = 400;
 
-  private static final JsonFactory JSON_FACTORY =
-      JsonFactory.builder().disable(JsonFactory.Feature.INTERN_FIELD_NAMES).build();
+  /** A {@code long} holds every number with this many digits. */
+  private static final int MAX_LONG_DIGIT_COUNT = 18;
 
-  private NumberParser() {}
+  private final AggregateInput input;
+  private final JsonFieldParser jsonParser;
+
+  NumberParser(AggregateInput input) {
+    this.input = input;
+    jsonParser = new JsonFieldParser(input.getJsonField());
+  }
 
   /** Returns null if the JSON field of {@code input} is absent or null. */
-  static @Nullable BigDecimal parseValue(
-      AggregateInput input, byte[] array, int offset, int length) {
-    BigDecimal number = decodeValue(input, array, offset, length);
+  @Nullable BigDecimal parseValue(byte[] array, int offset, int length) {
+    BigDecimal number = decodeValue(array, offset, length);
     if (input.getRequiresIntegers() && number != null && number.stripTrailingZeros().scale() > 0) {
       throw new NumberFormatException();
     }
     return number;
   }
 
-  private static @Nullable BigDecimal decodeValue(
-      AggregateInput input, byte[] array, int offset, int length) {
+  private @Nullable BigDecimal decodeValue(byte[] array, int offset, int length) {
     return switch (input.getEncoding()) {
-      case DECIMAL_TEXT ->
-          parseText(new String(array, offset, length, StandardCharsets.ISO_8859_1));
+      case DECIMAL_TEXT -> parseDecimal(array, offset, length);
       case BIG_ENDIAN_INT64 -> BigDecimal.valueOf(readLong(array, offset, length));
       case BIG_ENDIAN_FLOAT64 ->
           BigDecimal.valueOf(Double.longBitsToDouble(readLong(array, offset, length)));
-      case JSON_FIELD -> parseJsonField(input.getJsonField(), array, offset, length);
+      case JSON_FIELD -> jsonParser.parseField(array, offset, length);
       case UNRECOGNIZED -> throw new NumberFormatException();
     };
   }
@@ -70,7 +69,31 @@ final class NumberParser {
     return Bytes.getLong(array, offset);
   }
 
-  private static BigDecimal parseText(String text) {
+  /** As {@link #parseText}, but creates no string for a short number without an exponent. */
+  static BigDecimal parseDecimal(byte[] array, int offset, int length) {
+    int endOffset = offset + length;
+    boolean isNegative = length > 0 && array[offset] == '-';
+    int position = isNegative ? offset + 1 : offset;
+    int digitCount = 0;
+    int scale = -1;
+    long magnitude = 0;
+    for (; position < endOffset && digitCount < MAX_LONG_DIGIT_COUNT; position++) {
+      byte character = array[position];
+      if (character >= '0' && character <= '9') {
+        magnitude = 10 * magnitude + (character - '0');
+        digitCount++;
+      } else if (character == '.' && scale < 0) {
+        scale = endOffset - position - 1;
+      } else {
+        break;
+      }
+    }
+    return position == endOffset && digitCount > 0
+        ? BigDecimal.valueOf(isNegative ? -magnitude : magnitude, Math.max(0, scale))
+        : parseText(new String(array, offset, length, StandardCharsets.ISO_8859_1));
+  }
+
+  static BigDecimal parseText(String text) {
     if (text.length() > MAX_TEXT_LENGTH) {
       throw new NumberFormatException();
     }
@@ -80,28 +103,5 @@ final class NumberParser {
       throw new NumberFormatException();
     }
     return number;
-  }
-
-  /** Parses one token past the first top-level member that is named {@code field}. */
-  private static @Nullable BigDecimal parseJsonField(
-      String field, byte[] array, int offset, int length) {
-    try (JsonParser parser = JSON_FACTORY.createParser(array, offset, length)) {
-      if (parser.nextToken() != JsonToken.START_OBJECT) {
-        throw new NumberFormatException();
-      }
-      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-        JsonToken token = parser.nextToken();
-        if (name.equals(field)) {
-          BigDecimal number = token == JsonToken.VALUE_NULL ? null : parseText(parser.getText());
-          // The parser ends a number at any other character, as in 0x10, and fails only here.
-          parser.nextToken();
-          return number;
-        }
-        parser.skipChildren();
-      }
-      return null;
-    } catch (IOException malformed) {
-      throw new NumberFormatException(malformed.getMessage());
-    }
   }
 }

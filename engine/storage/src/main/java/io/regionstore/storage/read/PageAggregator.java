@@ -5,13 +5,16 @@ import io.regionstore.protocol.AggregateInput;
 import io.regionstore.protocol.AggregatePage;
 import io.regionstore.protocol.AggregateRequest;
 import io.regionstore.protocol.ByteText;
+import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.GroupAccumulator;
 import io.regionstore.protocol.MutationCursor;
 import io.regionstore.protocol.PackedMutations;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.storage.file.SortedBlock;
 import io.regionstore.storage.row.Bytes;
+import io.regionstore.storage.row.CellFilter;
 import io.regionstore.storage.row.Slice;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -28,6 +31,7 @@ final class PageAggregator {
 
   private final AggregateInput[] inputs;
   private final byte[][] qualifiers;
+  private final NumberParser[] parsers;
   private final long bucketMicros;
 
   /** 0 if all rows are one series. */
@@ -39,11 +43,14 @@ final class PageAggregator {
   /** The buckets in which the current row has been counted, if it has left its first. */
   private final Set<GroupAccumulator.Bucket> rowBuckets = new HashSet<>();
 
+  private final ByteWriter selectedCells = new ByteWriter(0);
+
   private byte[] series = Bytes.EMPTY;
   private GroupAccumulator.@Nullable Bucket lastBucket;
   private long lastBucketStartMicros;
   private int rowCount;
   private long inputBytes;
+  private long plainBytes;
 
   /** Throws {@code INVALID_ARGUMENT} if the aggregate of {@code request} is invalid. */
   PageAggregator(ScanRequest request) {
@@ -63,6 +70,7 @@ final class PageAggregator {
         Arrays.stream(inputs)
             .map(input -> input.getQualifier().toByteArray())
             .toArray(byte[][]::new);
+    parsers = Arrays.stream(inputs).map(NumberParser::new).toArray(NumberParser[]::new);
     bucketMicros = aggregate.getBucketMicros();
     prefixLength = aggregate.getGroupsBySeries() ? request.getSeriesPrefixLength() : 0;
     groups = new GroupAccumulator(inputs.length, request.getIsReverse());
@@ -75,6 +83,52 @@ final class PageAggregator {
 
   int getInputCount() {
     return inputs.length;
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  /**
+   * Adds the cells that {@code filter} selects of some plain and live rows. See {@link
+   * SourceCursor.EntrySink} for the indexes.
+   */
+  void addPlainRows(SortedBlock block, int firstIndex, int lastIndex, CellFilter filter) {
+    var key = new Slice();
+    var cells = new Slice();
+    Slice outputCells = filter.selection().getIsKeysOnly() ? new Slice() : cells;
+    int direction = lastIndex < firstIndex ? -1 : 1;
+    for (int index = firstIndex; index != lastIndex + direction; index += direction) {
+      key.readField(block.getContent(), block.getEntryOffset(index));
+      cells.readField(block.getContent(), key.getEndOffset());
+      plainBytes += cells.getLength();
+      if (!filter.selectsEveryColumn()) {
+        removeUnselectedCells(cells, filter);
+      }
+      if (cells.getLength() > 0) {
+        addRow(key, outputCells);
+      }
+    }
+  }
+
+  /** Returns the bytes that {@link #addPlainRows} has examined since the last call. */
+  long takePlainBytes() {
+    long byteCount = plainBytes;
+    plainBytes = 0;
+    return byteCount;
+  }
+
+  private void removeUnselectedCells(Slice cells, CellFilter filter) {
+    selectedCells.truncate(0);
+    for (cell.reset(cells.getArray(), cells.getOffset(), cells.getLength()); cell.advance(); ) {
+      if (filter.selectsPlainCell(cell)) {
+        if (cell.getLength() == cells.getLength()) {
+          return;
+        }
+        selectedCells.writeBytes(cell.getArray(), cell.getOffset(), cell.getLength());
+      }
+    }
+    cells.set(selectedCells.getArray(), 0, selectedCells.getLength());
   }
 
   /** Adds rows that were not read. It requires {@link #isRowCount}. */
@@ -159,7 +213,7 @@ final class PageAggregator {
               qualifier,
               0,
               qualifier.length)) {
-        BigDecimal number = parseCell(key, inputs[index]);
+        BigDecimal number = parseCell(key, index);
         if (number != null) {
           bucket.getSummary(index).addValue(number, cell.getTimestampMicros());
         }
@@ -167,11 +221,11 @@ final class PageAggregator {
     }
   }
 
-  private @Nullable BigDecimal parseCell(Slice key, AggregateInput input) {
+  private @Nullable BigDecimal parseCell(Slice key, int inputIndex) {
     int offset = cell.getValueOffset();
     int length = cell.getValueLength();
     try {
-      return NumberParser.parseValue(input, cell.getArray(), offset, length);
+      return parsers[inputIndex].parseValue(cell.getArray(), offset, length);
     } catch (NumberFormatException malformed) {
       int quotedLength = Math.min(length, MAX_QUOTED_VALUE_BYTES);
       throw new StoreException(
@@ -180,7 +234,7 @@ final class PageAggregator {
               .formatted(
                   ByteText.format(key.toByteArray()),
                   ByteText.format(cell.copyQualifier()),
-                  NumberParser.describeExpectedValue(input),
+                  NumberParser.describeExpectedValue(inputs[inputIndex]),
                   ByteText.format(
                       Arrays.copyOfRange(cell.getArray(), offset, offset + quotedLength)),
                   quotedLength < length ? "..." : ""),

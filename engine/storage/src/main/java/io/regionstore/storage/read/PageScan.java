@@ -211,8 +211,10 @@ final class PageScan {
       if (rows.isDeletedRow()) {
         reader.countSkippedRow();
         addCost(ROW_COST_BYTES, 0);
-      } else if (!tryCopyPlainRows(rows, endRowCount - rowCount)) {
-        mergeRow(rows);
+      } else {
+        if (!tryReadPlainRows(rows, endRowCount - rowCount)) {
+          mergeRow(rows);
+        }
         countUnreadRows(rows, endRowCount - rowCount);
       }
       lastKey.set(rows.key.getArray(), rows.key.getOffset(), rows.key.getLength());
@@ -222,16 +224,48 @@ final class PageScan {
   }
 
   /** A single row takes the usual path, which inspects only that row and not its whole block. */
-  private boolean tryCopyPlainRows(SourceCursor rows, int allowedCount) {
-    if (allowedCount == 1 || aggregator != null || !filter.returnsStoredRows()) {
+  private boolean tryReadPlainRows(SourceCursor rows, int allowedCount) {
+    if (allowedCount == 1) {
       return false;
     }
+    return aggregator == null
+        ? filter.returnsStoredRows() && tryCopyPlainRows(rows, allowedCount)
+        : filter.canTestPlainCells() && tryAggregatePlainRows(rows, allowedCount, aggregator);
+  }
+
+  private boolean tryAggregatePlainRows(
+      SourceCursor rows, int allowedCount, PageAggregator target) {
+    long rowCostBytes = (long) ROW_COST_BYTES * Math.max(1, target.getInputCount());
+    int affordableCount =
+        (int) Math.min(allowedCount, 1 + (maxCostBytes - costBytes) / rowCostBytes);
+    long previousBytes = getOutputBytes();
+    int examinedCount =
+        rows.copyPlainRows(
+            new SourceCursor.PageRequest(
+                (block, firstIndex, lastIndex) ->
+                    target.addPlainRows(block, firstIndex, lastIndex, filter),
+                filter,
+                affordableCount,
+                maxCostBytes),
+            null);
+    rowCount = target.getRowCount();
+    addCost(
+        Math.max(
+            getOutputBytes() - previousBytes,
+            rowCostBytes * examinedCount
+                + target.takePlainBytes() / RowReader.SKIPPED_BYTES_DIVISOR),
+        0);
+    return examinedCount > 0;
+  }
+
+  private boolean tryCopyPlainRows(SourceCursor rows, int allowedCount) {
     long maxBytes = maxCostBytes - costBytes;
     int affordableCount = (int) Math.min(allowedCount, 1 + maxBytes / ROW_COST_BYTES);
     int previousLength = page.getLength();
     int copiedCount =
         rows.copyPlainRows(
-            new SourceCursor.PageRequest(page, filter, affordableCount, maxBytes), null);
+            new SourceCursor.PageRequest(page::appendEntries, filter, affordableCount, maxBytes),
+            null);
     rowCount += copiedCount;
     addCost(Math.max(page.getLength() - previousLength, (long) ROW_COST_BYTES * copiedCount), 0);
     return copiedCount > 0;

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Executes row reads and scan pages. It owns their buffers, and is confined to the event loop. */
 public final class RowReader {
   /** The bytes of a row that are examined and not returned count at this fraction. */
-  private static final int SKIPPED_BYTES_DIVISOR = 4;
+  static final int SKIPPED_BYTES_DIVISOR = 4;
 
   private static final int LARGE_ROW_BYTES = 1 << 20;
   private static final int MIN_PACED_BYTES = ReadContext.LONG_STEP_BYTES;

@@ -1,6 +1,7 @@
 package io.regionstore.storage.read;
 
 import io.regionstore.runtime.Futures;
+import io.regionstore.storage.file.SortedBlock;
 import io.regionstore.storage.row.CellFilter;
 import io.regionstore.storage.row.Slice;
 import java.util.concurrent.CompletableFuture;
@@ -18,8 +19,13 @@ public abstract class SourceCursor {
     BLOCKED
   }
 
-  /** What a page still has space for. {@code filter} {@link CellFilter#returnsStoredRows}. */
-  public record PageRequest(PageWriter page, CellFilter filter, int maxRowCount, long maxBytes) {}
+  /** Receives the entries of a block from one index to another, both inclusive, in scan order. */
+  public interface EntrySink {
+    void appendEntries(SortedBlock block, int firstIndex, int lastIndex);
+  }
+
+  /** What a page still has space for. {@code filter} {@link CellFilter#canTestPlainCells}. */
+  public record PageRequest(EntrySink page, CellFilter filter, int maxRowCount, long maxBytes) {}
 
   /** The key of the current entry. */
   public final Slice key = new Slice();

@@ -92,6 +92,20 @@ final class TimeRangeCursor extends SourceCursor {
   }
 
   @Override
+  public int copyPlainRows(PageRequest request, @Nullable Slice stopKey) {
+    if (completeValues != null || unmaskedBounds == null) {
+      return 0;
+    }
+    var boundary = Slice.wrap(unmaskedBounds.getFirstBound(!query.isReverse()));
+    if (boundary.compareTo(key) == 0) {
+      return 0;
+    }
+    int rowCount = rows.copyPlainRows(request, boundary.getLength() > 0 ? boundary : null);
+    copyKey();
+    return rowCount;
+  }
+
+  @Override
   public int skipSelectedRows(CellFilter filter, int maxRowCount, @Nullable Slice stopKey) {
     if (completeValues != null || unmaskedBounds == null) {
       return 0;

@@ -148,10 +148,32 @@ public record CellFilter(
 
   /** Returns whether a scan returns a bare, {@link PlainCells plain} and live row as stored. */
   public boolean returnsStoredRows() {
+    return !selection.getIsKeysOnly() && selectsEveryColumn() && canTestPlainCells();
+  }
+
+  /**
+   * Returns whether {@link #selectsPlainCell} can replace the merge of a bare, plain and live row.
+   */
+  public boolean canTestPlainCells() {
     return program == null
-        && !selection.getIsKeysOnly()
-        && selectsEveryColumn()
+        && spans.size() <= MAX_PROJECTED_SPAN_COUNT
         && RetentionVersions.getCurrent(retention.schema()) == 0;
+  }
+
+  /** Returns whether {@code cell} is in the selected columns and time range. */
+  public boolean selectsPlainCell(MutationCursor cell) {
+    return cell.getTimestampMicros() >= selection.getStartTimestampMicros()
+        && isBelowEndTimestamp(cell.getTimestampMicros())
+        && selectsColumn(cell);
+  }
+
+  private boolean selectsColumn(MutationCursor cell) {
+    for (int index = 0; index < spans.size(); index++) {
+      if (spans.get(index).contains(cell)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the parts of stored rows that a scan with this filter reads, or null for all. */
@@ -160,7 +182,7 @@ public record CellFilter(
     return (needsValues && selection.getColumnsCount() == 0)
             || spans.size() > MAX_PROJECTED_SPAN_COUNT
         ? null
-        : new Projection(cell -> spans.stream().anyMatch(span -> span.contains(cell)), needsValues);
+        : new Projection(this::selectsColumn, needsValues);
   }
 
   boolean isBelowEndTimestamp(long timestampMicros) {
