@@ -31,6 +31,7 @@ All ran on separate, unchanged processes. None had a violation.
 | All operations, beside splits, merges, moves, range deletes and clones | 23 kills, pauses, stops and partitions, of up to four roles at once | 163,000 records | 218, 112 |
 | The same, with two shards | 22, among them one-way partitions, resets and a kill of all processes | 182,000 records | 95, 46 |
 | The same, without requested moves and merges | 13 partitions of an owner from its followers or from three file servers. Eight ended with its kill | 108,000 records | 181, 114 |
+| All operations, at the later commit `884efe63` | 10, among them kills of all region servers in a row | 134,000 records | 458, 98 |
 | A model of versions, deletes and changed families, and racing range deletes | 9 kills, stops and pauses | 3,700 reads of the model | 36, 33 |
 | The same, with `region.follower-backlog=16KiB` | 46 rounds of pauses | 12,100 reads of the model | 34, 26 |
 | Unique tokens with deadlines and cancellations, through proxies that drop and delay | Kills, stops and pauses | 264,000 writes | |
@@ -39,6 +40,11 @@ All ran on separate, unchanged processes. None had a violation.
 | A compare-and-set register, with a reader and a writer at each coordinator | 26 on the leader, among them partitions of only its quorum ports | 42,156 reads, 9,126 writes | |
 
 A wrong guess: pauses of 1.2 to 2.6 s seemed a cheap way to many failovers. Survived pauses raise the timeout, so the 46 rounds fenced only five servers.
+
+## Earlier bugs
+
+Of 99 reproductions of earlier bugs, 77 ran once each, and all hold. They include all those of coordination, disks and recovery.
+Two needed a new set-up: one relied on the transactions of reads to make a coordinator lag, and one proxied only ZooKeeper's client port.
 
 ## Cases that the code excludes
 
@@ -61,4 +67,5 @@ A wrong guess: pauses of 1.2 to 2.6 s seemed a cheap way to many failovers. Surv
 | Partition tests drop relayed calls, or assert service instead of a drain | As strict for rows. Without relays, one now expects a fence |
 | `FailureDetectorTest` and `ConnectivityDetectorTest` became `HealthPolicyTest` | Two cases have no successor: 12 silent servers of 600, and the uneven end of a shared log stall |
 | `AotCacheTest` was deleted | Nothing tests that a replaced jar gets another cache. `bin/regionstore` now decides that |
+| `StandbyTest` drops the feed's responses once, instead of a quarter of them | It now commits during the first copy, but loses no response of that copy |
 | `ActivationTest`, `ClusterCheckTest`, `FullFileServersTest`, `TestEnsemble.hasRecord`, and the masked sizes of `check` | As strict |
