@@ -123,6 +123,20 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [timestamp-units](timestamp-units.md) | Timestamps in a wrong unit |
 | [cost-of-time-and-rights-redesigns](cost-of-time-and-rights-redesigns.md) | The cost of the redesigns of time, rights and coordinators |
 | [recheck-of-rights-and-limits](recheck-of-rights-and-limits.md) | A second test of rights, and a test of rate limits |
+| [backlog](backlog.md) | Draining a backlog |
+| [columnar-blocks](columnar-blocks.md) | Columnar blocks |
+| [control-plane-at-scale](control-plane-at-scale.md) | The control plane at ten times the design point |
+| [coordination-without-sessions](coordination-without-sessions.md) | The coordination store without ZooKeeper's client |
+| [dashboard-queries](dashboard-queries.md) | Dashboard queries |
+| [erasure-coding](erasure-coding.md) | Erasure coding of old files |
+| [failover-check](failover-check.md) | The check of the failover redesign |
+| [health-policy](health-policy.md) | One health policy |
+| [log-followers](log-followers.md) | Followers: no replay on the critical path |
+| [relayed-file-calls](relayed-file-calls.md) | Relayed calls to unreachable file servers |
+| [standby-master](standby-master.md) | A standby that follows the metadata log |
+| [storage-and-query-check](storage-and-query-check.md) | Independent check of erasure coding, dashboard queries and columnar blocks |
+| [throughput-mode](throughput-mode.md) | Fewer commits and wake-ups under heavy writes |
+| [warm-starts](warm-starts.md) | Warm starts |
 
 ## Bugs
 
