@@ -54,3 +54,14 @@ blocks, where a scan took 351 and 424 ns. Two changes followed, whose separate g
 - An aggregate takes the plain rows of a block together, without the merge, also under a time range.
 
 Columnar values are still rebuilt as text before the field is read.
+
+## The gain of templates and block aggregation
+
+Two simultaneous pairs of `ColumnarBenchmark FLEET:50` on a busy machine, in CPU nanoseconds a row. The slower scan of row blocks is unexplained, and was not measured again.
+
+| phase | before | `b424dc4b` |
+| --- | --- | --- |
+| Aggregate, row blocks | 1,417; 1,033 | 924; 677 |
+| Aggregate, columnar | 1,503; 1,479 | 828; 732 |
+| Scan, row blocks | 402; 367 | 503; 465 |
+| Scan, columnar | 580; 386 | 414; 482 |

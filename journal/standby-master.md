@@ -53,7 +53,7 @@ No operation failed, no read or audit had a violation, and at most 0.12 CPU seco
 | Active to the takeover's commit | 133; 102; 179 | 25; 21; 34 |
 
 Only the last two rows are this work's, about 250 ms. The rest of the gain belongs to faster detection, the coordinators' election and the log followers.
-`power-loss+leaders` could not run there, for lack of `nft`, and `partition+leaders` was not run.
+That machine lacked `nft`. One later run each on a busy machine, with 50,000 vehicles, stalled for 1,008 ms in `power-loss+leaders` and 874 ms in `partition+leaders`.
 
 About 145 ms still pass between the claim and the open metadata region. They are sequential calls to the coordinators and syncs on file servers, on busy CPUs.
 Untried: a log that the standby creates in advance, and one root write for both the takeover and the open.

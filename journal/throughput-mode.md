@@ -49,3 +49,18 @@ Each such failure doubles the time to the next trial, up to 13 s. A closed loop 
 - **Journal writes on a file server's loop** would save two of the five context switches, but a hung disk would then stop barriers and fences.
 - **Logging a batch as the client compressed it.** Clients do not compress, and a request has about 17 rows, which take twice the time a row and [a tenth more bytes](codecs.md#codecs-on-one-thread). It would move more work to the client than it saves.
 - **A smaller memtable node.** By the profile it could save 0.2 µs at most.
+
+## With the failover and storage changes
+
+`7cceb033` and `4e9a5a8a` ran alternately for 25 s after 45 s, with 100,000 vehicles and 8 clients. Two clusters shared the machine and its disk, one at each rate. No run had a violation.
+The host withheld about 900 CPU seconds in each first run, and under 17 in the others.
+
+| offered rows/s | commit | server µs a row | client µs a row | write p99, s |
+| --- | --- | --- | --- | --- |
+| 280,000 | `7cceb033` | 31.4; 23.8; 23.6 | 16.8; 13.3; 13.3 | Failures; 0.9; 2.1 |
+| 280,000 | `4e9a5a8a` | 20.3; 21.3; 22.6 | 10.5; 12.6; 12.0 | Failures; 1.4; 4.5 |
+| 480,000 | `7cceb033` | 28.3; 16.8; 19.1 | 15.0; 9.6; 10.3 | Failures |
+| 480,000 | `4e9a5a8a` | 18.3; 16.4; 16.9 | 10.5; 10.3; 10.1 | Failures |
+
+**Neither version held either rate, and a row costs 0.90 to 0.96 times as much, not half.** The new version's p99 was worse in both comparable pairs.
+Running an overloaded cluster beside the other was a mistake: it may explain the latencies, so they need a series with one cluster. The final `GroupCommitPolicy` was not measured alone, nor with a real closed loop.
