@@ -75,3 +75,14 @@ The cores are saturated meanwhile, and the compilers take a quarter to a third o
 **Untried.** A follower could suspect its owner by itself, but requests are 60 ms apart, and one false suspicion per flush costs as much as immediate insertion.
 One or two followers start to open about 50 ms after the others, for an unknown reason. Nothing was measured with 600 servers, where each would send four requests in 5 s.
 By calculation, copies stop fitting the default memory at about 90,000 rows/s a server, and takeovers then replay.
+
+## A later series
+
+Two clusters ran side by side as above, with `--warmup 40s --baseline 5s --duration 15s --recovery 25s`. No run had a violation.
+The stolen CPU time was 29 and 20 s in the first two runs of `7cceb033`, and otherwise under 2 s. **The kill's stall was longer than in the first series,** for an unknown reason.
+
+| three alternating pairs | `7cceb033` | `dc4f4adb` |
+| --- | --- | --- |
+| Longest stall after a kill, ms | 798; 1,039; 1,257 | 341; 427; 643 |
+| Worst second's p99 after the server's return, ms | 126; 154; 77 | 77; 55; 59 |
+| Seconds until a slow server's p99 is within 50 ms | 11; 8; 12 | 2; 2; 2 |
