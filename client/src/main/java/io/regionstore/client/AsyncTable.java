@@ -178,6 +178,25 @@ public interface AsyncTable {
   /** As {@link #aggregate}, for more groups than fit in memory. */
   AggregateReader newAggregateReader(Scan scan, Aggregation aggregation);
 
+  /**
+   * Returns the token before the oldest retained change of the keys in [startKey, endKey). An empty
+   * key is unbounded.
+   */
+  CompletableFuture<ChangeToken> getOldestChangeToken(byte[] startKey, byte[] endKey);
+
+  /**
+   * Returns a token that follows every change of [startKey, endKey) that was acknowledged before
+   * this call, and precedes every change that begins after it completes.
+   */
+  CompletableFuture<ChangeToken> getLatestChangeToken(byte[] startKey, byte[] endKey);
+
+  /**
+   * Returns a reader of the changes after {@code token}. Each appears once, after it is durable,
+   * and in the order of its key. If any has expired, a read fails with the reason {@code
+   * EXPIRED_CHANGE_TOKEN}.
+   */
+  ChangeReader newChangeReader(ChangeToken token);
+
   /** Runs an update of one column. Cancelling the result also cancels the update. */
   private <T> CompletableFuture<T> updateCell(
       Supplier<RowUpdate> updateFactory, Function<Cell, T> decoder) {

@@ -16,6 +16,11 @@ public final class InvalidRequestException extends RegionStoreException {
     UNKNOWN_FAMILY,
     /** The stored value of an incremented column does not have 8 bytes, or would overflow. */
     FAILED_INCREMENT,
+    /**
+     * Changes after a token have been discarded, or it belongs to another table or an earlier
+     * stream.
+     */
+    EXPIRED_CHANGE_TOKEN,
     OTHER
   }
 

@@ -161,4 +161,23 @@ public final class Table {
       groups.forEach(consumer);
     } while (!groups.isEmpty());
   }
+
+  public ChangeToken getOldestChangeToken(byte[] startKey, byte[] endKey) {
+    return caller.awaitRead(() -> table.getOldestChangeToken(startKey, endKey));
+  }
+
+  public ChangeToken getLatestChangeToken(byte[] startKey, byte[] endKey) {
+    return caller.awaitRead(() -> table.getLatestChangeToken(startKey, endKey));
+  }
+
+  /**
+   * Returns the endless sequence of batches after {@code token}. Each iterator has its own {@link
+   * ChangeReader}.
+   */
+  public Iterable<ChangeBatch> readChanges(ChangeToken token) {
+    return () -> {
+      ChangeReader reader = table.newChangeReader(token);
+      return Stream.generate(() -> caller.awaitRead(reader::readNextBatch)).iterator();
+    };
+  }
 }

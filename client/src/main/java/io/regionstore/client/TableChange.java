@@ -1,6 +1,7 @@
 package io.regionstore.client;
 
 import io.regionstore.client.internal.core.Arguments;
+import java.time.Duration;
 
 /** One step of {@link AsyncAdmin#alterTable}. */
 public sealed interface TableChange {
@@ -26,4 +27,10 @@ public sealed interface TableChange {
       Arguments.checkRange("sizeBytes", sizeBytes, 1, Long.MAX_VALUE);
     }
   }
+
+  /**
+   * Enables the change stream or sets its retention period. Zero disables it and discards its
+   * changes.
+   */
+  record SetChangeRetention(Duration retention) implements TableChange {}
 }

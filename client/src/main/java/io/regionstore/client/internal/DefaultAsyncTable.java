@@ -10,6 +10,8 @@ import io.regionstore.client.AsyncScanner;
 import io.regionstore.client.AsyncTable;
 import io.regionstore.client.BatchResult;
 import io.regionstore.client.BulkWriter;
+import io.regionstore.client.ChangeReader;
+import io.regionstore.client.ChangeToken;
 import io.regionstore.client.Condition;
 import io.regionstore.client.PageReader;
 import io.regionstore.client.RequestRefusedException;
@@ -30,6 +32,7 @@ import io.regionstore.client.internal.routing.ClientContext;
 import io.regionstore.client.internal.routing.SharedLocationCache;
 import io.regionstore.client.internal.routing.TableRouter;
 import io.regionstore.client.internal.scan.AggregateCursor;
+import io.regionstore.client.internal.scan.ChangePoller;
 import io.regionstore.client.internal.scan.MultiGet;
 import io.regionstore.client.internal.scan.MultiScan;
 import io.regionstore.client.internal.scan.PageBuffer;
@@ -42,6 +45,7 @@ import io.regionstore.client.internal.write.RangeDeletion;
 import io.regionstore.client.internal.write.TableWriter;
 import io.regionstore.client.internal.write.UpdateOperation;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.ReadChangesRequest;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -215,6 +219,30 @@ final class DefaultAsyncTable implements AsyncTable {
   @Override
   public AggregateReader newAggregateReader(Scan scan, Aggregation aggregation) {
     return new AggregateCursor(tableReader, scan, aggregation, tableScope);
+  }
+
+  @Override
+  public CompletableFuture<ChangeToken> getOldestChangeToken(byte[] startKey, byte[] endKey) {
+    return seekChangeToken(startKey, endKey, ReadChangesRequest.Mode.SEEK_OLDEST);
+  }
+
+  @Override
+  public CompletableFuture<ChangeToken> getLatestChangeToken(byte[] startKey, byte[] endKey) {
+    return seekChangeToken(startKey, endKey, ReadChangesRequest.Mode.SEEK_LATEST);
+  }
+
+  @Override
+  public ChangeReader newChangeReader(ChangeToken token) {
+    return new ChangePoller(router, token.content, ReadChangesRequest.Mode.READ, tableScope);
+  }
+
+  private CompletableFuture<ChangeToken> seekChangeToken(
+      byte[] startKey, byte[] endKey, ReadChangesRequest.Mode mode) {
+    return Futures.invoke(
+        () -> {
+          KeyRange range = Arguments.copyRange(startKey, endKey);
+          return submitOperation(0, scope -> ChangePoller.seekToken(router, range, mode, scope));
+        });
   }
 
   SharedLocationCache getSharedLocations() {

@@ -71,6 +71,9 @@ public final class DataMethods {
   public static final RpcMethod<DeleteRangeRequest, DeleteRangeResponse> DELETE_RANGE =
       defineMethod(9, "DeleteRange", DeleteRangeRequest.parser(), DeleteRangeResponse.parser());
 
+  public static final RpcMethod<ReadChangesRequest, ReadChangesResponse> READ_CHANGES =
+      defineMethod(10, "ReadChanges", ReadChangesRequest.parser(), ReadChangesResponse.parser());
+
   private static final int MAX_METHOD_ID = 99;
 
   private DataMethods() {}

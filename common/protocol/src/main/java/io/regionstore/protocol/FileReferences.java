@@ -3,10 +3,24 @@ package io.regionstore.protocol;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Computations on a region's list of files. */
 public final class FileReferences {
   private FileReferences() {}
+
+  /** Returns every file that {@code record} keeps alive: its store files and its change files. */
+  public static List<FileReference> listAllFiles(RegionRecord record) {
+    return record.hasChangeHistory()
+        ? Stream.concat(record.getFilesList().stream(), listChangeFiles(record).stream()).toList()
+        : record.getFilesList();
+  }
+
+  public static List<FileReference> listChangeFiles(RegionRecord record) {
+    return record.hasChangeHistory()
+        ? record.getChangeHistory().getFilesList().stream().map(ChangeFile::getFile).toList()
+        : List.of();
+  }
 
   /** Returns the share of its store file that lies within the bounds of {@code file}. */
   public static double getVisibleShare(FileReference file) {

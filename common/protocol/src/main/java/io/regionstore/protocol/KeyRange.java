@@ -42,6 +42,14 @@ public record KeyRange(ByteString start, ByteString end) {
     return new KeyRange(tombstone.getStartKey(), tombstone.getEndKey());
   }
 
+  public static KeyRange of(ChangeCursor cursor) {
+    return new KeyRange(cursor.getStartKey(), cursor.getEndKey());
+  }
+
+  public static KeyRange of(RangeDeleteChange change) {
+    return new KeyRange(change.getStartKey(), change.getEndKey());
+  }
+
   public boolean isEmpty() {
     return !isBelowEnd(start);
   }

@@ -14,7 +14,10 @@ public enum Feature {
   ERASURE_CODING(3),
 
   /** Store files of format version 3, which have columnar blocks. */
-  COLUMNAR_BLOCKS(3);
+  COLUMNAR_BLOCKS(3),
+
+  /** Positions in log entries, and change files in region records. */
+  CHANGE_STREAMS(3);
 
   /** The level of a cluster that release 0.3.0 or an earlier one has created. */
   public static final int BASE_LEVEL = 1;

@@ -19,6 +19,7 @@ import io.regionstore.protocol.ListSnapshotsRequest;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.MultiScanRequest;
 import io.regionstore.protocol.OperatorMethods;
+import io.regionstore.protocol.ReadChangesRequest;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.SnapshotHandle;
 import io.regionstore.protocol.SnapshotList;
@@ -64,6 +65,7 @@ final class ClientGuard implements CallGuard {
           requireById(DataMethods.GET, GetRequest::getTableId, Right.READ),
           requireById(DataMethods.SCAN, ScanRequest::getTableId, Right.READ),
           requireById(DataMethods.MULTI_SCAN, MultiScanRequest::getTableId, Right.READ),
+          requireById(DataMethods.READ_CHANGES, ReadChangesRequest::getTableId, Right.READ),
           requireById(DataMethods.WRITE, WriteRequest::tableId, Right.WRITE),
           requireById(DataMethods.DELETE_RANGE, DeleteRangeRequest::getTableId, Right.ADMIN),
           requireById(

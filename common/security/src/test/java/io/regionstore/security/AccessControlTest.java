@@ -22,6 +22,7 @@ import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.MultiScanRequest;
 import io.regionstore.protocol.OperatorMethods;
+import io.regionstore.protocol.ReadChangesRequest;
 import io.regionstore.protocol.ReadSnapshotFileRequest;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.UpdateRequest;
@@ -273,6 +274,10 @@ class AccessControlTest {
             findDenial(DataMethods.MULTI_SCAN, MultiScanRequest.newBuilder().setTableId(1).build()))
         .isEqualTo(ErrorCode.PERMISSION_DENIED);
     assertThat(findDenial(DataMethods.SCAN, ScanRequest.newBuilder().setTableId(1).build()))
+        .isEqualTo(ErrorCode.PERMISSION_DENIED);
+    assertThat(
+            findDenial(
+                DataMethods.READ_CHANGES, ReadChangesRequest.newBuilder().setTableId(1).build()))
         .isEqualTo(ErrorCode.PERMISSION_DENIED);
     assertThat(findDenial(DataMethods.UPDATE, update)).isEqualTo(ErrorCode.PERMISSION_DENIED);
 

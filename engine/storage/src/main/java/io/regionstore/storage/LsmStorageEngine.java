@@ -78,6 +78,7 @@ public final class LsmStorageEngine implements StorageEngine {
   private final DeduplicationRecordSplitter deduplicationRecordSplitter;
   private final RowReader rowReader;
   private final RowSizeLimit rowSizeLimit;
+  private final ChangeStorage changeStorage;
   private final Duration deduplicationRetention;
   private final long maxCachedOutputBytes;
   private final FileSizePolicy fileSizePolicy;
@@ -143,6 +144,9 @@ public final class LsmStorageEngine implements StorageEngine {
             settings.get(StorageSettings.SCAN_PAGE_SIZE),
             new LargeRowPacer(environment.getEventLoop()),
             new BackgroundQueue(environment, "costly filters"));
+    changeStorage =
+        new ChangeStorage(
+            jobResources, loader, files -> openStore(KeyRange.ALL, List.of(), files, List.of()));
     rowSizeLimit =
         new RowSizeLimit(environment.getEventLoop(), settings.get(StorageSettings.MAX_ROW_SIZE));
     deduplicationRetention = settings.get(StorageSettings.DEDUPLICATION_RETENTION);
@@ -152,6 +156,11 @@ public final class LsmStorageEngine implements StorageEngine {
   @Override
   public Memtable createMemtable() {
     return new ArenaMemtable(chunkPool);
+  }
+
+  @Override
+  public ChangeStorage getChangeStorage() {
+    return changeStorage;
   }
 
   @Override

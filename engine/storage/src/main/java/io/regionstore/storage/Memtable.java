@@ -29,6 +29,9 @@ public interface Memtable {
 
   boolean hasRowIn(KeyRange range);
 
+  /** Returns the highest position of its changes, in any key range, or 0. */
+  long getMaxChangePosition();
+
   /** Returns the memory that this memtable occupies. */
   long getSizeBytes();
 

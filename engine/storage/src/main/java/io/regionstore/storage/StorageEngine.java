@@ -26,6 +26,8 @@ import java.util.stream.Stream;
 public interface StorageEngine {
   Memtable createMemtable();
 
+  ChangeStorage getChangeStorage();
+
   /** Returns the memory of all memtables that are still referenced. Thread-safe. */
   long getMemtableBytes();
 

@@ -59,7 +59,7 @@ final class Statuses {
     return switch (exception.getReason()) {
       case UNKNOWN_FAMILY -> Status.NOT_FOUND;
       case FAILED_INCREMENT -> Status.FAILED_PRECONDITION;
-      case OTHER -> convertCode(exception.getCode());
+      case EXPIRED_CHANGE_TOKEN, OTHER -> convertCode(exception.getCode());
     };
   }
 

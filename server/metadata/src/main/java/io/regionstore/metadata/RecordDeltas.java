@@ -2,6 +2,7 @@ package io.regionstore.metadata;
 
 import io.regionstore.protocol.CommitRequest;
 import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.FileReferences;
 import io.regionstore.protocol.KeptFiles;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.runtime.ErrorCode;
@@ -30,6 +31,17 @@ public final class RecordDeltas {
         .setSuffixCount(
             countEqualFiles(baseFiles.reversed(), files.reversed(), maxCount - prefixCount))
         .build();
+  }
+
+  /**
+   * Returns the change files of {@code record} after the prefix that it shares with {@code other}.
+   */
+  public static List<FileReference> listOwnChangeFiles(RegionRecord record, RegionRecord other) {
+    List<FileReference> files = FileReferences.listChangeFiles(record);
+    List<FileReference> otherFiles = FileReferences.listChangeFiles(other);
+    return files.subList(
+        countEqualFiles(files, otherFiles, Math.min(files.size(), otherFiles.size())),
+        files.size());
   }
 
   /** Returns the files that a base loses, or that its successor gains. */

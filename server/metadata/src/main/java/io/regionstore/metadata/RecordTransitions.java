@@ -5,6 +5,7 @@ import static io.regionstore.protocol.FileReferences.isPartOf;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.ByteText;
+import io.regionstore.protocol.ChangeHistory;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.JobOutput;
 import io.regionstore.protocol.KeyRange;
@@ -40,10 +41,11 @@ public final class RecordTransitions {
   }
 
   /**
-   * Returns the copy of {@code record} for a snapshot: its files' rows, with no owner and no log.
+   * Returns the copy of {@code record} for a snapshot: its files' rows, with no owner, log or
+   * changes.
    */
   public static RegionRecord copyForSnapshot(RegionRecord record) {
-    return record.toBuilder().clearOwnerId().clearRedoPoints().build();
+    return record.toBuilder().clearOwnerId().clearRedoPoints().clearChangeHistory().build();
   }
 
   /**
@@ -67,6 +69,17 @@ public final class RecordTransitions {
   /** Rolls back a split or a move: its commit, however delayed, can no longer succeed. */
   public static RegionRecord raiseEpoch(RegionRecord record) {
     return startNextEpoch(record).build();
+  }
+
+  public static RegionRecord setChangeHistory(RegionRecord record, ChangeHistory history) {
+    return startNextVersion(record).setChangeHistory(history).build();
+  }
+
+  /** Obliges every later owner to assign positions above {@code position}. */
+  public static RegionRecord advanceWatermark(RegionRecord record, long position) {
+    return startNextVersion(record)
+        .setMaxTimestampMicros(Math.max(record.getMaxTimestampMicros(), position))
+        .build();
   }
 
   public static RegionRecord setStartBoundary(RegionRecord record, RegionBoundary boundary) {
@@ -93,7 +106,9 @@ public final class RecordTransitions {
         record,
         "flushedLsn=" + flushedLsn + " is not at or after a redo point of its owner");
     long sequence = record.getRangeDeleteSequence();
-    return startJobVersion(record, output)
+    RegionRecord.Builder flushed = startJobVersion(record, output);
+    output.changeFiles().forEach(file -> flushed.getChangeHistoryBuilder().addFiles(file));
+    return flushed
         .addAllFiles(
             output.files().stream()
                 .map(file -> file.toBuilder().setRangeDeleteSequence(sequence).build())
@@ -167,6 +182,7 @@ public final class RecordTransitions {
                 .setStartBoundary(split.getBoundary())
                 .build())
         .map(RangeTombstones::retainOverlapping)
+        .map(ChangeHistories::narrowToDaughter)
         .toList();
   }
 
@@ -194,7 +210,12 @@ public final class RecordTransitions {
         canMerge(lower, upper), lower, "it cannot merge with regionId=" + upper.getRegionId());
     long fromLsn =
         Math.max(lower.getRedoPoints(0).getFromLsn(), upper.getRedoPoints(0).getFromLsn());
-    return lower.toBuilder()
+    RegionRecord.Builder merged = lower.toBuilder();
+    if (upper.hasChangeHistory()) {
+      merged.setChangeHistory(
+          ChangeHistories.mergeHistories(lower.getChangeHistory(), upper.getChangeHistory()));
+    }
+    return merged
         .setRegionId(regionId)
         .setEndKey(upper.getEndKey())
         .setEpoch(Math.max(lower.getEpoch(), upper.getEpoch()) + 1)

@@ -178,6 +178,7 @@ public final class RegionServer implements Service {
     serveOnHost(DataMethods.REPORT_COMPLETED_OPERATIONS, RegionHost::markOperationsCompleted);
     serveWithLimits(DataMethods.GET, CallAccounting.GET, RegionHost::get);
     serveWithLimits(DataMethods.SCAN, CallAccounting.SCAN, RegionHost::scan);
+    serveWithLimits(DataMethods.READ_CHANGES, CallAccounting.READ_CHANGES, RegionHost::readChanges);
     serveWithLimits(DataMethods.MULTI_SCAN, CallAccounting.MULTI_SCAN, RegionHost::scanRanges);
     if (process.address().shardIndex() == 0) {
       heartbeatResponder.start();

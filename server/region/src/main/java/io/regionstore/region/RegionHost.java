@@ -16,6 +16,7 @@ import io.regionstore.protocol.DeleteRangeRequest;
 import io.regionstore.protocol.DeleteRangeResponse;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.FileReferences;
 import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.GetResponse;
 import io.regionstore.protocol.HandOverRequest;
@@ -25,6 +26,8 @@ import io.regionstore.protocol.MaintainTableResponse;
 import io.regionstore.protocol.MergeRegionsRequest;
 import io.regionstore.protocol.MultiScanRequest;
 import io.regionstore.protocol.MultiScanResponse;
+import io.regionstore.protocol.ReadChangesRequest;
+import io.regionstore.protocol.ReadChangesResponse;
 import io.regionstore.protocol.RegionBoundary;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegionReport;
@@ -51,16 +54,19 @@ import io.regionstore.region.core.SpillSpace;
 import io.regionstore.region.core.StoreFileAccess;
 import io.regionstore.region.core.TimestampSource;
 import io.regionstore.region.core.WriteAdmission;
+import io.regionstore.region.maintenance.ChangeHistoryMaintainer;
 import io.regionstore.region.maintenance.CompactionScheduler;
 import io.regionstore.region.maintenance.Compactor;
 import io.regionstore.region.maintenance.DeletedRowScheduler;
 import io.regionstore.region.maintenance.FlushScheduler;
 import io.regionstore.region.maintenance.Flusher;
 import io.regionstore.region.maintenance.RangeMaintainer;
+import io.regionstore.region.maintenance.WatermarkAdvancer;
 import io.regionstore.region.recovery.LogFollower;
 import io.regionstore.region.recovery.LogReplayer;
 import io.regionstore.region.recovery.LogShipper;
 import io.regionstore.region.recovery.ReplayWarmup;
+import io.regionstore.region.request.ChangeReadHandler;
 import io.regionstore.region.request.MultiScanHandler;
 import io.regionstore.region.request.RangeDeleteHandler;
 import io.regionstore.region.request.ReadHandler;
@@ -111,6 +117,7 @@ public final class RegionHost {
   private final TimeoutExtensionRequester announcer;
   private final ReadHandler readHandler;
   private final MultiScanHandler multiScanHandler;
+  private final ChangeReadHandler changeReadHandler;
   private final WriteHandler writeHandler;
   private final UpdateHandler updateHandler;
   private final RangeDeleteHandler rangeDeleteHandler;
@@ -187,6 +194,9 @@ public final class RegionHost {
     flusher = new Flusher(host, jobCommitter, spillSpace);
     compactor = new Compactor(host, jobCommitter);
     rangeDeleteHandler = new RangeDeleteHandler(host, router, flusher, commitQueue);
+    changeReadHandler =
+        new ChangeReadHandler(
+            host, router, runner, readHandler, new WatermarkAdvancer(host, commitQueue));
     var idAllocator = new RegionIdAllocator(host);
     splitter =
         new Splitter(host, new SplitJournal(process.coordinationStore()), commitQueue, idAllocator);
@@ -210,6 +220,7 @@ public final class RegionHost {
     compactionScheduler = new CompactionScheduler(host, compactor, admission);
     compactionScheduler.start();
     new DeletedRowScheduler(host, flusher, compactor).start();
+    new ChangeHistoryMaintainer(host, commitQueue, jobCommitter).start();
     new SizeSplitScheduler(host, splitter).start();
     new LoadSplitScheduler(host, splitter).start();
   }
@@ -256,6 +267,10 @@ public final class RegionHost {
 
   public CompletableFuture<ScanResponse> scan(ScanRequest request) {
     return readHandler.scan(request);
+  }
+
+  public CompletableFuture<ReadChangesResponse> readChanges(ReadChangesRequest request) {
+    return Futures.invoke(() -> changeReadHandler.readChanges(request));
   }
 
   public CompletableFuture<MultiScanResponse> scanRanges(MultiScanRequest request) {
@@ -369,7 +384,7 @@ public final class RegionHost {
   /** Returns the ids of the files that this host's regions name. */
   public Set<Long> listFileIds() {
     return host.regions().listAll().stream()
-        .flatMap(region -> region.getRecord().getFilesList().stream())
+        .flatMap(region -> FileReferences.listAllFiles(region.getRecord()).stream())
         .map(FileReference::getFileId)
         .collect(Collectors.toSet());
   }

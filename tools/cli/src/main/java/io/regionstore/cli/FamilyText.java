@@ -121,7 +121,7 @@ final class FamilyText {
   }
 
   /** Uses the largest unit that divides {@code duration}. */
-  private static String formatDuration(Duration duration) {
+  static String formatDuration(Duration duration) {
     for (String unit : List.of("d", "h", "m", "s")) {
       long unitMillis = Units.parseDuration("1" + unit).toMillis();
       if (duration.toMillis() % unitMillis == 0) {

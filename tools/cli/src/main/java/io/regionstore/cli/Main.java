@@ -51,6 +51,7 @@ public final class Main {
           ReadCommands.ScanRows.class,
           ReadCommands.Count.class,
           AggregateCommand.class,
+          ChangesCommand.class,
           TransferCommands.Import.class,
           TransferCommands.Export.class,
           RegionCommands.class,

@@ -10,6 +10,7 @@ import io.regionstore.protocol.ByteText;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -83,6 +84,13 @@ final class TableCommands {
             "Round assigned timestamps down to milliseconds, and reject finer ones, as Cloud Bigtable does.")
     private boolean hasMillisecondTimestamps;
 
+    @Option(
+        names = "--change-retention",
+        paramLabel = "DURATION",
+        converter = ParsingConverter.ToDuration.class,
+        description = "Keep a change stream for this long, from 1m to 30d.")
+    private Duration changeRetention = Duration.ZERO;
+
     @Override
     void execute(RegionStoreClient client) {
       printTable(
@@ -94,7 +102,8 @@ final class TableCommands {
                       families,
                       maxRegionSizeBytes,
                       seriesPrefixLength,
-                      hasMillisecondTimestamps),
+                      hasMillisecondTimestamps,
+                      changeRetention),
                   splitKeys.stream().map(ByteText::parse).toList()),
           output);
     }
@@ -162,6 +171,13 @@ final class TableCommands {
                 + " from it when they are next compacted.")
     private @Nullable Integer seriesPrefixLength;
 
+    @Option(
+        names = "--change-retention",
+        paramLabel = "DURATION",
+        converter = ParsingConverter.ToDuration.class,
+        description = "Keep a change stream for this long, from 1m to 30d. 0s discards the stream.")
+    private @Nullable Duration changeRetention;
+
     @Mixin private UndoArguments undo;
 
     @Override
@@ -178,11 +194,14 @@ final class TableCommands {
       if (seriesPrefixLength != null) {
         changes.add(new TableChange.SetSeriesPrefixLength(seriesPrefixLength));
       }
+      if (changeRetention != null) {
+        changes.add(new TableChange.SetChangeRetention(changeRetention));
+      }
       if (changes.isEmpty()) {
         throw new ParameterException(
             command.commandLine(),
-            "expected --add-family, --update-family, --drop-family, --max-region-size or"
-                + " --series-prefix-length");
+            "expected --add-family, --update-family, --drop-family, --max-region-size,"
+                + " --series-prefix-length or --change-retention");
       }
       undo.runChange(
           client.getAdmin(),
@@ -265,7 +284,8 @@ final class TableCommands {
       List<FamilyResult> families,
       long maxRegionSizeBytes,
       int seriesPrefixLength,
-      boolean millisecondTimestamps) {
+      boolean millisecondTimestamps,
+      @Nullable String changeRetention) {
     static TableResult fromDefinition(TableDefinition table) {
       return new TableResult(
           table.name(),
@@ -277,7 +297,10 @@ final class TableCommands {
               .toList(),
           table.maxRegionSizeBytes(),
           table.seriesPrefixLength(),
-          table.hasMillisecondTimestamps());
+          table.hasMillisecondTimestamps(),
+          table.changeRetention().isZero()
+              ? null
+              : FamilyText.formatDuration(table.changeRetention()));
     }
 
     String formatText() {
@@ -288,14 +311,15 @@ final class TableCommands {
       series_prefix_length    %d
       millisecond_timestamps  %b\
       """
-          .formatted(
-              name,
-              families.stream()
-                  .map(family -> family.name() + ":" + family.retention())
-                  .collect(Collectors.joining(" ")),
-              maxRegionSizeBytes,
-              seriesPrefixLength,
-              millisecondTimestamps);
+              .formatted(
+                  name,
+                  families.stream()
+                      .map(family -> family.name() + ":" + family.retention())
+                      .collect(Collectors.joining(" ")),
+                  maxRegionSizeBytes,
+                  seriesPrefixLength,
+                  millisecondTimestamps)
+          + (changeRetention == null ? "" : "\nchange_retention        " + changeRetention);
     }
   }
 

@@ -43,7 +43,8 @@ public final class AdminMessages {
             .setName(table.name())
             .setHasMillisecondTimestamps(table.hasMillisecondTimestamps())
             .setMaxRegionSizeBytes(table.maxRegionSizeBytes())
-            .setSeriesPrefixLength(table.seriesPrefixLength());
+            .setSeriesPrefixLength(table.seriesPrefixLength())
+            .setChangeRetentionMicros(TimeUnit.MICROSECONDS.convert(table.changeRetention()));
     table
         .families()
         .forEach(family -> schema.addFamilies(encodeFamily(family.name(), family.retention())));
@@ -60,7 +61,8 @@ public final class AdminMessages {
             .toList(),
         schema.getMaxRegionSizeBytes(),
         schema.getSeriesPrefixLength(),
-        schema.getHasMillisecondTimestamps());
+        schema.getHasMillisecondTimestamps(),
+        Duration.of(schema.getChangeRetentionMicros(), ChronoUnit.MICROS));
   }
 
   public static void addChange(AlterTableRequest.Builder request, TableChange change) {
@@ -72,6 +74,8 @@ public final class AdminMessages {
       request.addFamilyChangesBuilder().setDrop(drop.family());
     } else if (change instanceof TableChange.SetSeriesPrefixLength prefix) {
       request.setSeriesPrefixLength(prefix.length());
+    } else if (change instanceof TableChange.SetChangeRetention stream) {
+      request.setChangeRetentionMicros(TimeUnit.MICROSECONDS.convert(stream.retention()));
     } else {
       request.setMaxRegionSizeBytes(((TableChange.SetMaxRegionSize) change).sizeBytes());
     }

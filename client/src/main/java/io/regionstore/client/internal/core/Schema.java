@@ -129,6 +129,15 @@ public final class Schema {
     return cursor.getArray();
   }
 
+  public int requireChangeStreamId() {
+    if (message.getChangeStreamId() == 0) {
+      throw new InvalidRequestException(
+          "table '%s' has no change stream; set a change retention on the table"
+              .formatted(message.getName()));
+    }
+    return message.getChangeStreamId();
+  }
+
   public int requireSeriesPrefixLength() {
     if (message.getSeriesPrefixLength() == 0) {
       throw new InvalidRequestException(

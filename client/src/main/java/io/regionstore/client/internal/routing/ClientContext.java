@@ -1,6 +1,7 @@
 package io.regionstore.client.internal.routing;
 
 import io.regionstore.client.ClientOptions;
+import io.regionstore.client.RequestRefusedException;
 import io.regionstore.client.internal.core.Arguments;
 import io.regionstore.client.internal.core.RetryTiming;
 import io.regionstore.rpc.ClusterTransport;
@@ -10,6 +11,7 @@ import io.regionstore.runtime.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -39,6 +41,12 @@ public final class ClientContext {
   public final Set<TableRouter> activeRouters = new LinkedHashSet<>();
 
   public final SubmissionQueue submissions;
+
+  /**
+   * Results that wait for a timer, which a stopped loop never runs. Closing the client fails them.
+   */
+  public final Set<CompletableFuture<?>> timedResults = ConcurrentHashMap.newKeySet();
+
   private volatile boolean isClosed;
 
   public ClientContext(Environment environment, Transport transport, ClientOptions options) {
@@ -61,6 +69,8 @@ public final class ClientContext {
   /** Thread-safe. */
   public void markClosed() {
     isClosed = true;
+    timedResults.forEach(
+        result -> result.completeExceptionally(new RequestRefusedException(CLOSED_MESSAGE)));
   }
 
   /** Queues {@code task} on the loop, or returns false if the loop has stopped. Thread-safe. */

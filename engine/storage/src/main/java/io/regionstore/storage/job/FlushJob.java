@@ -60,6 +60,33 @@ public final class FlushJob {
 
   /** Returns the output of each input. */
   public CompletableFuture<List<JobOutput>> runJob() {
+    if (inputs.stream()
+        .flatMap(input -> input.memtables().stream())
+        .allMatch(memtable -> memtable.getMaxChangePosition() == 0)) {
+      return writeRows();
+    }
+    var changes = new ChangeFlushJob(resources, inputs, nowMicros);
+    return changes
+        .runJob()
+        .thenCompose(
+            changeFiles ->
+                writeRows()
+                    .thenApply(
+                        outputs ->
+                            IntStream.range(0, inputs.size())
+                                .mapToObj(
+                                    index ->
+                                        outputs.get(index).withChangeFiles(changeFiles.get(index)))
+                                .toList()))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                changes.abandonFiles();
+              }
+            });
+  }
+
+  private CompletableFuture<List<JobOutput>> writeRows() {
     return resources
         .runInBackground(this::partitionDeduplicationRecords)
         .thenCompose(

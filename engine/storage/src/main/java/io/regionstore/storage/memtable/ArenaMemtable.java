@@ -18,6 +18,7 @@ import io.regionstore.storage.row.Bytes;
 import io.regionstore.storage.row.Canonicalizer;
 import io.regionstore.storage.row.CellFilter;
 import io.regionstore.storage.row.CellIndex;
+import io.regionstore.storage.row.ChangeHeaders;
 import io.regionstore.storage.row.DeltaMerger;
 import io.regionstore.storage.row.DeltaReader;
 import io.regionstore.storage.row.KeyBounds;
@@ -63,6 +64,7 @@ public final class ArenaMemtable implements Memtable {
   private final Arena arena;
 
   private final ArenaTree rows;
+  private final MemtableChanges changes;
   private final MemtableDeduplicationRecords deduplicationRecords;
 
   /** The indexes of large deltas by record address, created by reads on the event loop. */
@@ -81,6 +83,7 @@ public final class ArenaMemtable implements Memtable {
   public ArenaMemtable(ChunkPool pool) {
     arena = new Arena(pool);
     rows = new ArenaTree(arena);
+    changes = new MemtableChanges(arena);
     deduplicationRecords = new MemtableDeduplicationRecords(pool);
   }
 
@@ -100,9 +103,20 @@ public final class ArenaMemtable implements Memtable {
       tableId = schema.getTableId();
       entryKey.set(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
       entryValue.set(entry.getArray(), entry.getMutationsOffset(), entry.getMutationsLength());
+      if (ChangeHeaders.hasHeader(entry)) {
+        entryValue.set(
+            entry.getArray(),
+            entry.getMutationsOffset() + ChangeHeaders.HEADER_BYTES,
+            entry.getMutationsLength() - ChangeHeaders.HEADER_BYTES);
+        changes.addChange(
+            ChangeHeaders.getPosition(entry),
+            ChangeHeaders.getStreamId(entry),
+            entryKey,
+            entryValue);
+      }
       minRetentionVersion =
           Math.min(minRetentionVersion, RetentionVersions.getEarliest(entryValue));
-      updateMaxTimestamp(entry);
+      updateMaxTimestamp(entryValue);
       addDelta(entryKey, canonicalizer.canonicalize(entryValue), lsn, schema);
       if (entry.getArray().length > LargeRowMemory.MAX_SMALL_ROW_BYTES) {
         clearScratchState();
@@ -125,6 +139,15 @@ public final class ArenaMemtable implements Memtable {
     if (!deduplicationRecords.isEmpty()) {
       deduplicationRecords.markOperationsCompleted(completed);
     }
+  }
+
+  @Override
+  public long getMaxChangePosition() {
+    return changes.getMaxPosition();
+  }
+
+  public MemtableChanges getChanges() {
+    return changes;
   }
 
   public MemtableDeduplicationRecords getDeduplicationRecords() {
@@ -203,9 +226,9 @@ public final class ArenaMemtable implements Memtable {
     }
   }
 
-  private void updateMaxTimestamp(RowEntryCursor entry) {
+  private void updateMaxTimestamp(Slice mutations) {
     var entryMutation = new MutationCursor();
-    entryMutation.reset(entry.getArray(), entry.getMutationsOffset(), entry.getMutationsLength());
+    entryMutation.reset(mutations.getArray(), mutations.getOffset(), mutations.getLength());
     while (entryMutation.advance()) {
       if (entryMutation.getType() == MutationType.SET_CELL) {
         maxTimestampMicros = Math.max(maxTimestampMicros, entryMutation.getTimestampMicros());

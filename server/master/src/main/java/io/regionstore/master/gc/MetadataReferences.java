@@ -12,6 +12,7 @@ import io.regionstore.master.store.MetadataStore;
 import io.regionstore.master.store.ReferenceCounts;
 import io.regionstore.master.term.MasterTerm;
 import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.FileReferences;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
@@ -104,7 +105,9 @@ public final class MetadataReferences implements ReferenceSource {
                                 .flatMap(Collection::stream)
                                 .flatMap(
                                     row ->
-                                        MetadataRows.getRegionRecord(row).getFilesList().stream())
+                                        FileReferences.listAllFiles(
+                                            MetadataRows.getRegionRecord(row))
+                                            .stream())
                                 .mapToLong(FileReference::getFileId),
                             files.stream().map(FileSummary::fileId).collect(Collectors.toSet()))))
         .thenAccept(

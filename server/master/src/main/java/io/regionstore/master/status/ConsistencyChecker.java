@@ -20,6 +20,7 @@ import io.regionstore.master.table.MergeCoordinator;
 import io.regionstore.master.term.MasterTerm;
 import io.regionstore.protocol.CheckReport;
 import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.FileReferences;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RedoPoint;
 import io.regionstore.protocol.RegionRecord;
@@ -111,7 +112,7 @@ public final class ConsistencyChecker {
             .map(MetadataRow::getGarbageFileId)
             .collect(Collectors.toSet());
     for (MetadataRow row : state.getRows()) {
-      MetadataRows.getRegionRecord(row).getFilesList().stream()
+      FileReferences.listAllFiles(MetadataRows.getRegionRecord(row)).stream()
           .filter(file -> garbageFileIds.contains(file.getFileId()))
           .forEach(
               file -> violations.add(describeFile(state, row, file.getFileId(), "is garbage")));
@@ -283,7 +284,7 @@ public final class ConsistencyChecker {
     }
     for (MetadataRow row : copies.stream().flatMap(copy -> copy.getRows().stream()).toList()) {
       RegionRecord region = MetadataRows.getRegionRecord(row);
-      for (FileReference file : region.getFilesList()) {
+      for (FileReference file : FileReferences.listAllFiles(region)) {
         long fileId = file.getFileId();
         String defect =
             existingFileIds.contains(fileId) ? defectsByFileId.get(fileId) : "does not exist";

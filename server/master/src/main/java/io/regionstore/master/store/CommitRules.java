@@ -9,6 +9,7 @@ import io.regionstore.protocol.AppliedRetention;
 import io.regionstore.protocol.CommitRequest;
 import io.regionstore.protocol.CommitResponse;
 import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.FileReferences;
 import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RedoPoint;
@@ -256,8 +257,10 @@ public final class CommitRules {
 
   private void checkFiles(RegionRecord predecessor, RegionRecord successor) {
     List<FileReference> addedFiles =
-        RecordDeltas.listChangedFiles(
-            successor, RecordDeltas.findKeptFiles(predecessor, successor));
+        new ArrayList<>(
+            RecordDeltas.listChangedFiles(
+                successor, RecordDeltas.findKeptFiles(predecessor, successor)));
+    addedFiles.addAll(RecordDeltas.listOwnChangeFiles(successor, predecessor));
     if (addedFiles.stream().allMatch(file -> state.isFileUnknown(file.getFileId()))) {
       return;
     }
@@ -309,6 +312,7 @@ public final class CommitRules {
         predecessor.getRedoPointsCount() == 1
             && RecordTransitions.isOpenedByOwner(predecessor)
             && successor.getRegionId() == predecessor.getRegionId()
+            && successor.getChangeHistory().equals(predecessor.getChangeHistory())
             && successor.getFilesList().equals(predecessor.getFilesList()),
         successor,
         "DURABLE: a move must keep the files of a region that needs only its owner's log");
@@ -323,7 +327,7 @@ public final class CommitRules {
 
   private static Set<Long> listFileIds(List<RegionRecord> records) {
     return records.stream()
-        .flatMap(record -> record.getFilesList().stream())
+        .flatMap(record -> FileReferences.listAllFiles(record).stream())
         .map(FileReference::getFileId)
         .collect(Collectors.toSet());
   }

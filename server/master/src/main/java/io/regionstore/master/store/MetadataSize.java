@@ -1,6 +1,7 @@
 package io.regionstore.master.store;
 
 import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.FileReferences;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.TableSchema;
 
@@ -47,8 +48,9 @@ public record MetadataSize(long heapBytes, long splitKeyBytes) {
         REGION_OVERHEAD_BYTES
             + record.getSerializedSize()
             + KEY_COPY_COUNT * (record.getStartKey().size() + record.getEndKey().size())
-            + record.getRangeTombstonesCount() * TOMBSTONE_OVERHEAD_BYTES;
-    for (FileReference file : record.getFilesList()) {
+            + (record.getRangeTombstonesCount() + record.getChangeHistory().getRangeDeletesCount())
+                * TOMBSTONE_OVERHEAD_BYTES;
+    for (FileReference file : FileReferences.listAllFiles(record)) {
       heapBytes +=
           FILE_REFERENCE_OVERHEAD_BYTES
               + file.getFamilyTimeRangesCount() * TIME_RANGE_OVERHEAD_BYTES;

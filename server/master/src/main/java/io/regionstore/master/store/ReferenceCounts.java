@@ -28,15 +28,17 @@ public final class ReferenceCounts {
     KeptFiles kept = RecordDeltas.findKeptFiles(oldRecord, newRecord);
     countRegion(newRecord, kept, 1);
     countRegion(oldRecord, kept, -1);
+    countFiles(RecordDeltas.listOwnChangeFiles(newRecord, oldRecord), 1);
+    countFiles(RecordDeltas.listOwnChangeFiles(oldRecord, newRecord), -1);
   }
 
   /** A snapshot never rewrites its partial references, so they do not count as reference debt. */
   void addSnapshotRegion(RegionRecord record) {
-    countFiles(record, 1);
+    countFiles(record.getFilesList(), 1);
   }
 
   void removeSnapshotRegion(RegionRecord record) {
-    countFiles(record, -1);
+    countFiles(record.getFilesList(), -1);
   }
 
   public boolean isFileReferenced(long fileId) {
@@ -60,10 +62,8 @@ public final class ReferenceCounts {
     return fileCountPartitions.get(Math.floorMod(fileId, PARTITION_COUNT));
   }
 
-  private void countFiles(RegionRecord record, int delta) {
-    record
-        .getFilesList()
-        .forEach(file -> addToCount(getFileCounts(file.getFileId()), file.getFileId(), delta));
+  private void countFiles(List<FileReference> files, int delta) {
+    files.forEach(file -> addToCount(getFileCounts(file.getFileId()), file.getFileId(), delta));
   }
 
   private void countRegion(RegionRecord record, KeptFiles kept, int delta) {

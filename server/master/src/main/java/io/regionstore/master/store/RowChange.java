@@ -4,6 +4,7 @@ import io.regionstore.metadata.RecordDeltas;
 import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.RegionRecord;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -32,8 +33,12 @@ public record RowChange(String key, MetadataRow oldRow, MetadataRow newRow) {
   /** Returns the old row's file references, except some that the new row has too. */
   List<FileReference> listRemovedFiles() {
     RegionRecord oldRecord = MetadataRows.getRegionRecord(oldRow);
-    return RecordDeltas.listChangedFiles(
-        oldRecord, RecordDeltas.findKeptFiles(oldRecord, newRow.getRegion()));
+    var files =
+        new ArrayList<>(
+            RecordDeltas.listChangedFiles(
+                oldRecord, RecordDeltas.findKeptFiles(oldRecord, newRow.getRegion())));
+    files.addAll(RecordDeltas.listOwnChangeFiles(oldRecord, newRow.getRegion()));
+    return files;
   }
 
   /** Returns whether the new row overwrites every index entry of the old one, as after a flush. */

@@ -15,7 +15,11 @@ import io.regionstore.protocol.RetiredRules;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.protocol.TableSchemaOrBuilder;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Feature;
+import io.regionstore.runtime.FeatureGate;
 import io.regionstore.runtime.StoreException;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -29,6 +33,8 @@ public final class SchemaRules {
   private static final String RESERVED_PREFIX = "regionstore.";
   private static final long MIN_REGION_SIZE_BYTES = 1 << 10;
   private static final int MAX_RULE_BYTES = 500;
+  private static final Duration MIN_CHANGE_RETENTION = Duration.ofMinutes(1);
+  private static final Duration MAX_CHANGE_RETENTION = Duration.ofDays(30);
 
   /** Holds over 5,000 changes to one family's simple rule, or one to the longest rule of all. */
   private static final int MAX_RETIRED_RULES_BYTES = 256 << 10;
@@ -55,6 +61,7 @@ public final class SchemaRules {
             .setHasMillisecondTimestamps(requested.getHasMillisecondTimestamps());
     setSeriesPrefixLength(schema, requested.getSeriesPrefixLength());
     setMaxRegionSize(schema, requested.getMaxRegionSizeBytes());
+    setChangeRetention(schema, requested.getChangeRetentionMicros());
     requested
         .getFamiliesList()
         .forEach(family -> addFamily(schema, family, ErrorCode.INVALID_ARGUMENT));
@@ -82,6 +89,9 @@ public final class SchemaRules {
     }
     if (request.hasSeriesPrefixLength()) {
       setSeriesPrefixLength(schema, request.getSeriesPrefixLength());
+    }
+    if (request.hasChangeRetentionMicros()) {
+      setChangeRetention(schema, request.getChangeRetentionMicros());
     }
     retireChangedRules(current, schema, clock);
     return schema.build();
@@ -168,6 +178,36 @@ public final class SchemaRules {
         !name.startsWith(RESERVED_PREFIX),
         "table '%s' is read-only or reserved: names that start with '%s' belong to the system"
             .formatted(name, RESERVED_PREFIX));
+  }
+
+  /** Throws if {@code schema} needs a feature that is not enabled. */
+  static void checkFeatures(TableSchema schema, FeatureGate features) {
+    if (schema.getChangeStreamId() != 0) {
+      features.checkEnabled(Feature.CHANGE_STREAMS);
+    }
+  }
+
+  /**
+   * A stream that is enabled again gets a new id, because its earlier tokens would skip changes.
+   */
+  private static void setChangeRetention(TableSchema.Builder schema, long retentionMicros) {
+    if (retentionMicros == 0) {
+      schema.clearChangeRetentionMicros().clearChangeStreamId();
+      return;
+    }
+    Duration retention = Duration.of(retentionMicros, ChronoUnit.MICROS);
+    checkArgument(
+        retention.compareTo(MIN_CHANGE_RETENTION) >= 0
+            && retention.compareTo(MAX_CHANGE_RETENTION) <= 0,
+        "the change retention is %d s, and must be from %d minute to %d days"
+            .formatted(
+                retention.toSeconds(),
+                MIN_CHANGE_RETENTION.toMinutes(),
+                MAX_CHANGE_RETENTION.toDays()));
+    schema.setChangeRetentionMicros(retentionMicros);
+    if (schema.getChangeStreamId() == 0) {
+      schema.setChangeStreamId(schema.getVersion());
+    }
   }
 
   private static void setSeriesPrefixLength(TableSchema.Builder schema, int length) {

@@ -143,6 +143,7 @@ public final class TableAdmin {
       return completedFuture(current);
     }
     TableSchema next = SchemaRules.alterSchema(current, request, clock::getSynchronizedTimes);
+    SchemaRules.checkFeatures(next, store.getTerm().getContext().features());
     Function<MetadataEdit, TableSchema> change = edit -> changeTable(request, edit);
     boolean suspendsReads = ReadSuspender.canRelaxRule(current, next);
     if (request.getIsPurge() || !DestructiveChanges.canDestroyCells(current, next)) {
@@ -219,7 +220,7 @@ public final class TableAdmin {
         return;
       }
       edit.removeRow(MetadataRows.of(record));
-      removalCount += 1 + record.getFilesCount();
+      removalCount += 1 + record.getFilesCount() + record.getChangeHistory().getFilesCount();
     }
   }
 }

@@ -198,6 +198,7 @@ public final class TableCreator {
       boolean consumesUndoSnapshot,
       Consumer<MetadataEdit> commitAction,
       MetadataEdit edit) {
+    SchemaRules.checkFeatures(schema, store.getTerm().getContext().features());
     MetadataSize tableSize = regionsSize.addSize(MetadataSize.estimateSchemaSize(schema));
     quota.checkCapacity(
         schema.getName(),

@@ -4,6 +4,8 @@ import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.GetResponse;
 import io.regionstore.protocol.MultiScanRequest;
 import io.regionstore.protocol.MultiScanResponse;
+import io.regionstore.protocol.ReadChangesRequest;
+import io.regionstore.protocol.ReadChangesResponse;
 import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.ScanRequest;
@@ -25,6 +27,8 @@ public abstract class CallAccounting<Q, R> {
   public static final CallAccounting<ScanRequest, ScanResponse> SCAN = new Scan();
   public static final CallAccounting<MultiScanRequest, MultiScanResponse> MULTI_SCAN =
       new MultiScan();
+  public static final CallAccounting<ReadChangesRequest, ReadChangesResponse> READ_CHANGES =
+      new ReadChanges();
 
   /** The first {@code requestCount} requests of a call, which has {@code excessCount} more. */
   record Prefix<Q>(Q call, int requestCount, long writtenBytes, int excessCount) {}
@@ -268,6 +272,39 @@ public abstract class CallAccounting<Q, R> {
         sizeBytes += page.getAggregate().getInputBytes();
       }
       return sizeBytes;
+    }
+  }
+
+  private static final class ReadChanges
+      extends CallAccounting<ReadChangesRequest, ReadChangesResponse> {
+    ReadChanges() {
+      super(/* isWrite= */ false);
+    }
+
+    @Override
+    long getTableId(ReadChangesRequest call) {
+      return call.getTableId();
+    }
+
+    @Override
+    Prefix<ReadChangesRequest> selectPrefix(
+        ReadChangesRequest call, int maxRequestCount, double maxBytes) {
+      return new Prefix<>(call, 1, 0, 0);
+    }
+
+    @Override
+    ReadChangesResponse rejectCall(ReadChangesRequest call, Rejection rejection) {
+      return ReadChangesResponse.newBuilder().setRejection(rejection).build();
+    }
+
+    @Override
+    int countServed(ReadChangesResponse response, int requestCount) {
+      return response.hasRejection() ? 0 : 1;
+    }
+
+    @Override
+    long getReturnedBytes(ReadChangesResponse response) {
+      return response.getSerializedSize();
     }
   }
 }

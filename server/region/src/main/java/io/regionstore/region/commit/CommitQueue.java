@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -140,6 +141,26 @@ public final class CommitQueue {
     return isTooLarge(regions, replacements)
         ? CompletableFuture.completedFuture(new Superseded())
         : commit(startRequest(), regions, replacements, _ -> new Superseded());
+  }
+
+  /**
+   * Applies {@code transition} to as many of {@code regions} as fit one commit. A conflict changes
+   * nothing. The caller runs exclusively.
+   */
+  public CompletableFuture<Void> updateFirstBatch(
+      List<Region> regions, UnaryOperator<RegionRecord> transition) {
+    if (regions.isEmpty() || !host.isRunning()) {
+      return Futures.completedVoid();
+    }
+    List<Region> batch =
+        CommitBatches.partitionByRecordBytes(host, regions, region -> region).getFirst();
+    return commit(batch, batch.stream().map(Region::getRecord).map(transition).toList())
+        .thenAccept(
+            outcome -> {
+              if (outcome instanceof Committed(var records)) {
+                Region.setRecords(batch, records);
+              }
+            });
   }
 
   private static boolean isTooLarge(List<Region> regions, List<RegionRecord> replacements) {

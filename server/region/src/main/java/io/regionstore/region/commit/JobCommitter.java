@@ -3,7 +3,9 @@ package io.regionstore.region.commit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.protocol.AppliedRetention;
+import io.regionstore.protocol.ChangeFile;
 import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.FileReferences;
 import io.regionstore.protocol.JobOutput;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.region.core.HostContext;
@@ -61,7 +63,7 @@ public final class JobCommitter {
         .thenAccept(
             records ->
                 records.stream()
-                    .flatMap(record -> record.getFilesList().stream())
+                    .flatMap(record -> FileReferences.listAllFiles(record).stream())
                     .forEach(file -> uncommittedFileIds.remove(file.getFileId())))
         .whenComplete((_, _) -> commitQueue.abandonFiles(List.copyOf(uncommittedFileIds)));
   }
@@ -73,7 +75,7 @@ public final class JobCommitter {
 
   private static Set<Long> collectFileIds(List<? extends JobResult> results) {
     return results.stream()
-        .flatMap(result -> result.output().files().stream())
+        .flatMap(result -> result.output().streamAllFiles())
         .map(FileReference::getFileId)
         .collect(Collectors.toCollection(LinkedHashSet::new));
   }
@@ -127,6 +129,18 @@ public final class JobCommitter {
             files ->
                 heir.result.createRecord(
                     heir.region.getRecord(),
-                    new JobOutput(files, output.discardedOperationTimeNanos())));
+                    new JobOutput(
+                        files, output.discardedOperationTimeNanos(), annotateChangeFiles(heir))));
+  }
+
+  private List<ChangeFile> annotateChangeFiles(Heir heir) {
+    return heir.result.output().changeFiles().stream()
+        .map(
+            file ->
+                file.toBuilder()
+                    .setWriteTimeMicros(host.cluster().getClusterTimes().latestMicros())
+                    .setIsShared(!heir.region.equals(heir.result.origin()))
+                    .build())
+        .toList();
   }
 }

@@ -58,6 +58,10 @@ public final class RangeLocks {
     readLockedRange = range;
   }
 
+  public boolean isCommittingRangeDelete() {
+    return readLockedRange != null;
+  }
+
   public void unlockReads() {
     readLockedRange = null;
   }

@@ -377,6 +377,21 @@ public final class Region {
     return memtables;
   }
 
+  /**
+   * Returns a position that every later change of the range exceeds, under any owner, once the log
+   * is durable. The record has it, or a log entry that the region pins until a flush or move passes
+   * it on.
+   */
+  public long computeChangeWatermark() {
+    long watermark = record.getMaxTimestampMicros();
+    for (FrozenMemtable frozen : frozenMemtables) {
+      if (frozen.firstLsn() != NO_LSN) {
+        watermark = Math.max(watermark, frozen.memtable().getMaxChangePosition());
+      }
+    }
+    return hasActiveRows() ? Math.max(watermark, activeMemtable.getMaxChangePosition()) : watermark;
+  }
+
   public boolean hasActiveRows() {
     return activeFirstLsn != NO_LSN;
   }

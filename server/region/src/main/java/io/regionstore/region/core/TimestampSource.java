@@ -80,6 +80,19 @@ public final class TimestampSource {
     return schema.getHasMillisecondTimestamps() ? timestampMicros % 1000 : 0;
   }
 
+  /**
+   * Returns the position of a change or of a watermark. Positions share the sequence of the table's
+   * timestamps, whose maximum passes from owner to owner.
+   */
+  public long assignPosition(long tableId) {
+    Sequence sequence = getSequence(tableId);
+    sequence.lastTimestampMicros =
+        Math.max(
+            Math.incrementExact(sequence.lastTimestampMicros),
+            cluster.getClusterTimes().trustedMicros());
+    return sequence.lastTimestampMicros;
+  }
+
   public long getLastTimestampMicros(long tableId) {
     return getSequence(tableId).lastTimestampMicros;
   }

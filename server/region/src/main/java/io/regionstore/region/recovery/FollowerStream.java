@@ -9,6 +9,7 @@ import io.regionstore.protocol.FollowerAddress;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.ShipRowsRequest;
 import io.regionstore.protocol.ShippedSection;
+import io.regionstore.protocol.TableSchema;
 import io.regionstore.region.core.HostContext;
 import io.regionstore.region.core.RegionSettings;
 import io.regionstore.rpc.Address;
@@ -179,6 +180,13 @@ final class FollowerStream {
             .setRowEntries(
                 UnsafeByteOperations.unsafeWrap(unsentRows.getArray(), 0, unsentRows.getLength()));
     unsentSections.forEach(request::addSections);
+    for (FollowedRanges.Table table : ranges.getTablesList()) {
+      TableSchema schema = host.cluster().findSchema(table.getTableId());
+      if (schema != null && schema.getChangeStreamId() != 0) {
+        request.putMaxPositions(
+            table.getTableId(), host.timestamps().getLastTimestampMicros(table.getTableId()));
+      }
+    }
     if (hasUnsentRanges) {
       request.setFollowedRanges(ranges);
     }

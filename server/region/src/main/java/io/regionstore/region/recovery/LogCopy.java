@@ -93,6 +93,11 @@ final class LogCopy {
       maxTimestampsByTableId.merge(
           section.getTableId(), section.getMaxTimestampMicros(), Math::max);
     }
+    request
+        .getMaxPositionsMap()
+        .forEach(
+            (tableId, maxPosition) ->
+                maxTimestampsByTableId.merge(tableId, maxPosition, Math::max));
     if (request.hasFollowedRanges()) {
       ranges = request.getFollowedRanges();
       releaseFlushedMemtables();

@@ -1,6 +1,7 @@
 package io.regionstore.region.recovery;
 
 import io.regionstore.metadata.RecordTransitions;
+import io.regionstore.protocol.ChangeFile;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.JobOutput;
 import io.regionstore.protocol.RegionRecord;
@@ -100,6 +101,7 @@ final class SpilledFiles {
   private final class RegionOutput implements JobCommitter.JobResult {
     private final Region region;
     private final List<FileReference> files = new ArrayList<>();
+    private final List<ChangeFile> changeFiles = new ArrayList<>();
     private long discardedOperationTimeNanos;
 
     RegionOutput(Region region) {
@@ -108,6 +110,7 @@ final class SpilledFiles {
 
     void appendOutput(JobOutput output) {
       files.addAll(output.files());
+      changeFiles.addAll(output.changeFiles());
       discardedOperationTimeNanos =
           Math.max(discardedOperationTimeNanos, output.discardedOperationTimeNanos());
     }
@@ -119,7 +122,7 @@ final class SpilledFiles {
 
     @Override
     public JobOutput output() {
-      return new JobOutput(files, discardedOperationTimeNanos);
+      return new JobOutput(files, discardedOperationTimeNanos, changeFiles);
     }
 
     @Override

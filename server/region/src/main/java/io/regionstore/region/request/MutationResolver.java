@@ -36,7 +36,7 @@ final class MutationResolver {
   private static final int MAX_REWRITTEN_COLUMN_COUNT = 10_000;
   private static final int MAX_CHEAP_ENTRY_BYTES = 4 << 10;
 
-  /** Fits a row delete and a retention version, so that they cause no copy of a large entry. */
+  /** Fits a row delete and two headers, so that they cause no copy of a large entry. */
   private static final int HEADROOM_BYTES = 64;
 
   private final HostContext host;

@@ -3,6 +3,7 @@ package io.regionstore.region.request;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
+import io.regionstore.metadata.ChangeHistories;
 import io.regionstore.metadata.RangeTombstones;
 import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.protocol.DeleteRangeRequest;
@@ -11,6 +12,7 @@ import io.regionstore.protocol.FileReferences;
 import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.Limits;
+import io.regionstore.protocol.RangeDeleteChange;
 import io.regionstore.protocol.RangeTombstone;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.Rejection;
@@ -157,7 +159,8 @@ public final class RangeDeleteHandler {
     host.environment().reachFailpoint(Failpoint.RANGE_DELETE_FLUSHED);
     RegionRecord replacement =
         RangeTombstones.discardObsolete(
-            RecordTransitions.deleteRange(record, tombstone), host.getMinOperationTimeNanos());
+            RecordTransitions.deleteRange(addChange(record, tombstone), tombstone),
+            host.getMinOperationTimeNanos());
     region.getRangeLocks().lockReads(KeyRange.of(tombstone));
     return commitQueue
         .commit(List.of(region), List.of(replacement))
@@ -181,6 +184,22 @@ public final class RangeDeleteHandler {
         .whenComplete((_, _) -> region.getRangeLocks().unlockReads());
   }
 
+  /** The change enters the stream in the same commit as its tombstone. */
+  private RegionRecord addChange(RegionRecord record, RangeTombstone tombstone) {
+    int streamId = host.getSchema(record.getTableId()).getChangeStreamId();
+    return streamId == 0
+        ? record
+        : ChangeHistories.addRangeDelete(
+            record,
+            RangeDeleteChange.newBuilder()
+                .setStartKey(tombstone.getStartKey())
+                .setEndKey(tombstone.getEndKey())
+                .setPosition(host.timestamps().assignPosition(record.getTableId()))
+                .setStreamId(streamId)
+                .setWriteTimeMicros(host.cluster().getClusterTimes().latestMicros())
+                .build());
+  }
+
   /** The undo snapshot of a drop may lack a tombstone that is committed meanwhile. */
   private boolean isBeingDropped(Region region) {
     TableSchema schema = host.cluster().findSchema(region.getTableId());
@@ -192,6 +211,13 @@ public final class RangeDeleteHandler {
     if (request.getOperationTimeNanos() <= discardedTimeNanos
         || request.getOperationTimeNanos() > host.getMaxOperationTimeNanos(discardedTimeNanos)) {
       return Rejections.createStaleOperationId(discardedTimeNanos);
+    }
+    List<RangeDeleteChange> changes = record.getChangeHistory().getRangeDeletesList();
+    if (changes.stream().mapToLong(RangeDeleteChange::getSerializedSize).sum()
+        > MAX_TOMBSTONE_BYTES) {
+      return Rejections.createOverloaded(
+          "the change stream of regionId=%d retains %d range deletes, which reach the limit of %d bytes: wait for their expiry, or shorten the change retention"
+              .formatted(record.getRegionId(), changes.size(), MAX_TOMBSTONE_BYTES));
     }
     if (RangeTombstones.sumEncodedSizes(record.getRangeTombstonesList()) > MAX_TOMBSTONE_BYTES
         && RangeTombstones.sumEncodedSizes(RangeTombstones.listMasking(record))

@@ -317,7 +317,7 @@ public final class ReadHandler {
         && response.getRejections(0).getRowIndexesCount() == response.getRowsCount();
   }
 
-  private boolean isOverloaded() {
+  boolean isOverloaded() {
     return heldBytes > maxHeldBytes;
   }
 

@@ -15,6 +15,7 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.LargeRowMemory;
 import io.regionstore.storage.ReadContext;
+import io.regionstore.storage.row.ChangeHeaders;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -60,6 +61,9 @@ public final class RowApplier {
     try {
       admitEntry(entry.getLength(), context);
       resolver.writeResolvedEntry(entry, region, schema, context, logEntry);
+      if (schema.getChangeStreamId() != 0 && entry.getMutationsLength() > 0) {
+        markAsChange(entryOffset, schema);
+      }
       admitEntry(logEntry.getLength() - entryOffset, context); // It may now hold the whole row.
       resolvedEntry.reset(logEntry.getArray(), entryOffset, logEntry.getLength() - entryOffset);
       isApplied =
@@ -94,6 +98,17 @@ public final class RowApplier {
     }
 
     context.reserveRowMemory(entryBytes);
+  }
+
+  private void markAsChange(int entryOffset, TableSchema schema) {
+    resolvedEntry.reset(logEntry.getArray(), entryOffset, logEntry.getLength() - entryOffset);
+    if (resolvedEntry.advance() && resolvedEntry.getMutationsLength() > 0) {
+      ChangeHeaders.insertHeader(
+          logEntry,
+          resolvedEntry,
+          host.timestamps().assignPosition(schema.getTableId()),
+          schema.getChangeStreamId());
+    }
   }
 
   boolean wasEntryCostly() {

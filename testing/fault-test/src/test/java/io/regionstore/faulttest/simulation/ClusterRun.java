@@ -57,6 +57,7 @@ final class ClusterRun {
   private final Workload workload;
   private final List<SimulatedProcess> clientProcesses = new ArrayList<>();
   private final List<LargeValueWorkload> largeValueWorkloads = new ArrayList<>();
+  private final List<ChangeStreamWorkload> changeStreamWorkloads = new ArrayList<>();
   private final Environment adminEnvironment;
   private final RegionStoreClient adminClient;
   private BiConsumer<Node, Failpoint> failpointListener = (_, _) -> {};
@@ -143,6 +144,11 @@ final class ClusterRun {
     largeValueWorkloads.forEach(LargeValueWorkload::runLoop);
   }
 
+  /** Adds a table with a change stream, its writers and its consumers. */
+  void startChangeStream() {
+    changeStreamWorkloads.add(new ChangeStreamWorkload(cluster, clientProcesses));
+  }
+
   /** Adds snapshots, clones and undrops of the workload's table. */
   void startSnapshots() {
     workload.startSnapshots(adminEnvironment, adminClient, Duration.ofMillis(500));
@@ -179,10 +185,12 @@ final class ClusterRun {
     isScenarioOver = true;
     faults.stop();
     CompletableFuture<Void> workloadEnd = workload.stop();
+    var changeStreamEnds = changeStreamWorkloads.stream().map(ChangeStreamWorkload::stop).toList();
     var largeValueEnds = largeValueWorkloads.stream().map(LargeValueWorkload::stop).toList();
     awaitSettled();
     simulation.await(workloadEnd, TIMEOUT);
     simulation.await(Futures.awaitAll(largeValueEnds), TIMEOUT);
+    simulation.await(Futures.awaitAll(changeStreamEnds), TIMEOUT);
     new GarbageInspector(cluster).awaitGarbageDrained();
 
     // The audit reads what is on the disks after all deletions, and nothing from any memory.
@@ -191,6 +199,7 @@ final class ClusterRun {
     awaitSettled();
     simulation.await(workload.auditTable(adminEnvironment, adminClient), TIMEOUT);
     largeValueWorkloads.forEach(largeValues -> simulation.await(largeValues.auditRows(), TIMEOUT));
+    changeStreamWorkloads.forEach(ChangeStreamWorkload::auditStream);
     Verdict verdict =
         HistoryChecker.checkHistory(
             history.getEvents().stream().map(ClusterRun::removeOutageFindings).toList(),

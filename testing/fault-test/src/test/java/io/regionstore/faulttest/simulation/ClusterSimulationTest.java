@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -124,6 +125,24 @@ class ClusterSimulationTest {
             "1MiB");
     SeedRunner.runCases(
         List.of(new Case("large values", settings, Scenarios::runRandomFaultsWithLargeValues)), 4);
+  }
+
+  @Test
+  void streamsEveryChangeOnceUnderRandomFaults() {
+    Consumer<Scenarios> randomFaults =
+        scenarios -> scenarios.runWithChangeStream(Scenarios::runRandomFaults);
+    SeedRunner.runCases(
+        List.of(
+            new Case("change stream", randomFaults),
+            new Case(
+                "change stream with spills",
+                Map.of("region.memtable-memory", "48KiB", "region.flush-size", "1MiB"),
+                randomFaults),
+            new Case(
+                "change stream with wrong clocks",
+                scenarios ->
+                    scenarios.runWithChangeStream(Scenarios::runRandomFaultsWithWrongClocks))),
+        Math.max(6, getRunShare(3)));
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.log.LogRecord;
 import io.regionstore.master.store.MetadataRow;
 import io.regionstore.master.store.RootRecord;
+import io.regionstore.protocol.FileReferences;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.SnapshotSummary;
 import io.regionstore.simulation.SimulatedProcess;
@@ -96,7 +97,8 @@ public final class GarbageInspector {
     for (MetadataRow row : rows) {
       switch (row.getContentCase()) {
         case REGION -> {
-          row.getRegion().getFilesList().forEach(file -> expectedFileIds.add(file.getFileId()));
+          FileReferences.listAllFiles(row.getRegion())
+              .forEach(file -> expectedFileIds.add(file.getFileId()));
           if (row.getRegion().getRedoPointsCount() > 1) {
             findings.add("region " + row.getRegion().getRegionId() + " needs a fenced log");
           }

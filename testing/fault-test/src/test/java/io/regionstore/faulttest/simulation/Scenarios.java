@@ -294,4 +294,10 @@ public final class Scenarios {
   private void pauseUntilReplaced(Node node) {
     faults.pauseNode(node, Duration.ofMillis(simulation.getRandom().nextInt(1000, 4000)));
   }
+
+  /** Runs {@code scenario} beside a {@link ChangeStreamWorkload}. */
+  void runWithChangeStream(Consumer<Scenarios> scenario) {
+    run.startChangeStream();
+    scenario.accept(this);
+  }
 }

@@ -1,0 +1,146 @@
+package io.regionstore.metadata;
+
+import io.regionstore.protocol.ChangeFile;
+import io.regionstore.protocol.ChangeHistory;
+import io.regionstore.protocol.ClusterTimes;
+import io.regionstore.protocol.FamilyTimeRange;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.RangeDeleteChange;
+import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.TableSchema;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * The transitions of a region's {@link ChangeHistory}, as pure functions. See
+ * journal/change-streams.md.
+ */
+public final class ChangeHistories {
+  /**
+   * Changes outlive their retention period by this fraction, so that a new consumer can read the
+   * oldest.
+   */
+  private static final int GRACE_DIVISOR = 8;
+
+  /** A write time that is further ahead came from a wrong clock, and would delay the expiry. */
+  private static final long MAX_CLOCK_LEAD_MICROS = 60_000_000;
+
+  private ChangeHistories() {}
+
+  public static RegionRecord addRangeDelete(RegionRecord record, RangeDeleteChange change) {
+    return record.toBuilder()
+        .setMaxTimestampMicros(Math.max(record.getMaxTimestampMicros(), change.getPosition()))
+        .setChangeHistory(record.getChangeHistory().toBuilder().addRangeDeletes(change))
+        .build();
+  }
+
+  /** Returns the position after which a new consumer starts. */
+  public static long findStartPosition(
+      ChangeHistory history, TableSchema schema, ClusterTimes times) {
+    return discardBefore(history, times.erasureMicros() - schema.getChangeRetentionMicros())
+        .getExpiredPosition();
+  }
+
+  /** Returns {@code history} without what has expired. All of a disabled stream has. */
+  public static ChangeHistory applyRetention(
+      ChangeHistory history, TableSchema schema, ClusterTimes times) {
+    if (findMaxStreamId(history) > schema.getVersion()) {
+      return history; // The schema is older than the stream.
+    }
+    long retentionMicros = schema.getChangeRetentionMicros();
+    ChangeHistory.Builder retained =
+        discardBefore(
+            history,
+            retentionMicros == 0
+                ? Long.MAX_VALUE
+                : times.erasureMicros() - retentionMicros - retentionMicros / GRACE_DIVISOR);
+    long maxTimeMicros = times.latestMicros() + MAX_CLOCK_LEAD_MICROS;
+    for (int index = 0; index < retained.getFilesCount(); index++) {
+      if (retained.getFiles(index).getWriteTimeMicros() > maxTimeMicros) {
+        retained.getFilesBuilder(index).setWriteTimeMicros(times.latestMicros());
+      }
+    }
+    for (int index = 0; index < retained.getRangeDeletesCount(); index++) {
+      if (retained.getRangeDeletes(index).getWriteTimeMicros() > maxTimeMicros) {
+        retained.getRangeDeletesBuilder(index).setWriteTimeMicros(times.latestMicros());
+      }
+    }
+    return retained.build();
+  }
+
+  /** Replaces the inputs of a concatenation, unless one of them has changed meanwhile. */
+  public static ChangeHistory replaceFiles(
+      ChangeHistory history, List<ChangeFile> inputs, List<ChangeFile> outputs) {
+    if (!history.getFilesList().containsAll(inputs)) {
+      return history;
+    }
+    return history.toBuilder()
+        .clearFiles()
+        .addAllFiles(
+            history.getFilesList().stream().filter(file -> !inputs.contains(file)).toList())
+        .addAllFiles(outputs)
+        .build();
+  }
+
+  /** Adapts the history that {@code daughter} has inherited. */
+  static RegionRecord narrowToDaughter(RegionRecord daughter) {
+    if (!daughter.hasChangeHistory()) {
+      return daughter;
+    }
+    ChangeHistory.Builder history = daughter.getChangeHistory().toBuilder().clearRangeDeletes();
+    history.getFilesBuilderList().forEach(file -> file.setIsShared(true));
+    for (RangeDeleteChange change : daughter.getChangeHistory().getRangeDeletesList()) {
+      KeyRange range = KeyRange.of(change).intersect(KeyRange.of(daughter));
+      if (!range.isEmpty()) {
+        history.addRangeDeletes(
+            change.toBuilder().setStartKey(range.start()).setEndKey(range.end()));
+      }
+    }
+    return daughter.toBuilder().setChangeHistory(history).build();
+  }
+
+  /** A file that both regions have inherited occurs once. */
+  static ChangeHistory mergeHistories(ChangeHistory lower, ChangeHistory upper) {
+    return lower.toBuilder()
+        .clearFiles()
+        .addAllFiles(
+            Stream.concat(lower.getFilesList().stream(), upper.getFilesList().stream())
+                .distinct()
+                .toList())
+        .addAllRangeDeletes(upper.getRangeDeletesList())
+        .setExpiredPosition(Math.max(lower.getExpiredPosition(), upper.getExpiredPosition()))
+        .build();
+  }
+
+  private static ChangeHistory.Builder discardBefore(
+      ChangeHistory history, long minWriteTimeMicros) {
+    ChangeHistory.Builder retained = ChangeHistory.newBuilder();
+    long expiredPosition = history.getExpiredPosition();
+    for (ChangeFile file : history.getFilesList()) {
+      if (file.getWriteTimeMicros() >= minWriteTimeMicros) {
+        retained.addFiles(file);
+      } else {
+        expiredPosition = Math.max(expiredPosition, file.getMaxPosition());
+      }
+    }
+    for (RangeDeleteChange change : history.getRangeDeletesList()) {
+      if (change.getWriteTimeMicros() >= minWriteTimeMicros) {
+        retained.addRangeDeletes(change);
+      } else {
+        expiredPosition = Math.max(expiredPosition, change.getPosition());
+      }
+    }
+    return retained.setExpiredPosition(expiredPosition);
+  }
+
+  /** The timestamp of a cell in a change file is its stream id. */
+  private static long findMaxStreamId(ChangeHistory history) {
+    return LongStream.concat(
+            history.getFilesList().stream()
+                .flatMap(file -> file.getFile().getFamilyTimeRangesList().stream())
+                .mapToLong(FamilyTimeRange::getMaxTimestampMicros),
+            history.getRangeDeletesList().stream().mapToLong(RangeDeleteChange::getStreamId))
+        .reduce(0, Math::max);
+  }
+}

@@ -1,0 +1,178 @@
+package io.regionstore.cli;
+
+import io.regionstore.client.Cell;
+import io.regionstore.client.Change;
+import io.regionstore.client.ChangeBatch;
+import io.regionstore.client.ChangeToken;
+import io.regionstore.client.RegionStoreClient;
+import io.regionstore.client.Table;
+import io.regionstore.protocol.ByteText;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.runtime.DurableFiles;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+
+/** {@code regionstore changes}. */
+@Command(
+    name = "changes",
+    description = "Print a table's changes, from the oldest retained one or from a stored token.",
+    footer = "  regionstore changes readings --token-file readings.token --follow")
+@SuppressWarnings("NullAway.Init") // picocli injects the fields.
+final class ChangesCommand extends ClientCommand.ForTable {
+  private static final Duration IDLE_SAVE_INTERVAL = Duration.ofSeconds(5);
+
+  @Mixin private ReadCommands.RangeArguments rangeArguments;
+
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      description =
+          "Resume from this file, with its key range, if it exists. Replace it after each printed batch.")
+  private @Nullable Path tokenFile;
+
+  @Option(
+      names = "--follow",
+      description =
+          "Wait for further changes. Otherwise, end after those acknowledged before the start.")
+  private boolean isFollowing;
+
+  @Override
+  void execute(RegionStoreClient client) throws IOException {
+    Table table = client.getTable(tableName);
+    ChangeToken startToken = findStartToken(table);
+    saveToken(startToken);
+    long lastSaveNanos = System.nanoTime();
+    for (ChangeBatch batch : table.readChanges(startToken)) {
+      for (Change change : batch.changes()) {
+        ChangeResult result = ChangeResult.fromChange(change);
+        output.printResult(result, result::formatText);
+      }
+      if (output.hasOutputFailed()) {
+        throw new IOException("cannot write the changes to standard output");
+      }
+      boolean isLastBatch = batch.isCaughtUp() && !isFollowing;
+      if (isLastBatch
+          || !batch.changes().isEmpty()
+          || System.nanoTime() - lastSaveNanos > IDLE_SAVE_INTERVAL.toNanos()) {
+        saveToken(batch.token());
+        lastSaveNanos = System.nanoTime();
+      }
+      if (isLastBatch) {
+        return;
+      }
+    }
+  }
+
+  private ChangeToken findStartToken(Table table) throws IOException {
+    KeyRange range = rangeArguments.requireNonEmptyRange(command);
+    if (tokenFile == null || Files.notExists(tokenFile)) {
+      return table.getOldestChangeToken(range.start().toByteArray(), range.end().toByteArray());
+    }
+    ChangeToken token = ChangeToken.parse(Files.readString(tokenFile).strip());
+    KeyRange tokenRange = KeyRange.copyOf(token.getStartKey(), token.getEndKey());
+    if (!range.equals(KeyRange.ALL) && !range.equals(tokenRange)) {
+      throw new ParameterException(
+          command.commandLine(),
+          "the token in %s is for the keys %s, and the options select %s"
+              .formatted(tokenFile, tokenRange, range));
+    }
+    return token;
+  }
+
+  private void saveToken(ChangeToken token) throws IOException {
+    if (tokenFile != null) {
+      DurableFiles.replaceFile(
+          tokenFile.toAbsolutePath(), (token + "\n").getBytes(StandardCharsets.US_ASCII));
+    }
+  }
+
+  record ChangeResult(String key, long position, List<MutationResult> mutations) {
+    static ChangeResult fromChange(Change change) {
+      return switch (change) {
+        case Change.RowWrite(long position, byte[] key, var mutations) ->
+            new ChangeResult(
+                ByteText.format(key),
+                position,
+                mutations.stream().map(MutationResult::fromMutation).toList());
+        case Change.RangeDelete(long position, byte[] startKey, byte[] endKey) ->
+            new ChangeResult(
+                ByteText.format(startKey),
+                position,
+                List.of(
+                    new MutationResult(
+                        "delete_range", null, null, null, null, null, ByteText.format(endKey))));
+      };
+    }
+
+    String formatText() {
+      return mutations.stream()
+          .map(mutation -> position + "\t" + key + "\t" + mutation.formatText())
+          .collect(Collectors.joining("\n"));
+    }
+  }
+
+  record MutationResult(
+      String type,
+      @Nullable String family,
+      @Nullable String qualifier,
+      @Nullable Long timestamp,
+      @Nullable String value,
+      @Nullable Long endTimestamp,
+      @Nullable String endKey) {
+    static MutationResult fromMutation(Change.Mutation mutation) {
+      return switch (mutation) {
+        case Change.SetCell(Cell cell) ->
+            new MutationResult(
+                "set_cell",
+                cell.family(),
+                ByteText.format(cell.qualifier()),
+                cell.timestampMicros(),
+                ByteText.format(cell.value()),
+                null,
+                null);
+        case Change.DeleteColumn(
+                String family,
+                byte[] qualifier,
+                long startMicros,
+                long endMicros) ->
+            new MutationResult(
+                "delete_column",
+                family,
+                ByteText.format(qualifier),
+                startMicros,
+                null,
+                endMicros,
+                null);
+        case Change.DeleteFamily(String family) ->
+            new MutationResult("delete_family", family, null, null, null, null, null);
+        case Change.DeleteRow() ->
+            new MutationResult("delete_row", null, null, null, null, null, null);
+      };
+    }
+
+    String formatText() {
+      return Stream.of(
+              type,
+              qualifier == null ? family : family + ":" + qualifier,
+              timestamp,
+              value,
+              endTimestamp,
+              endKey)
+          .filter(Objects::nonNull)
+          .map(String::valueOf)
+          .collect(Collectors.joining("\t"));
+    }
+  }
+}
