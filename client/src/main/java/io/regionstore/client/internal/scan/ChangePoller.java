@@ -113,6 +113,7 @@ public final class ChangePoller implements ChangeReader {
   }
 
   @Override
+  @SuppressWarnings("UndefinedEquals") // The futures are compared by identity.
   public synchronized CompletableFuture<ChangeBatch> readNextBatch() {
     if (!lastRead.isDone() || lastRead.isCompletedExceptionally()) {
       return CompletableFuture.failedFuture(

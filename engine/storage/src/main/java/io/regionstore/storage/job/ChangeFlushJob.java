@@ -20,9 +20,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Writes the changes of a flush to one change file per region. Each table has a physical file of
@@ -98,7 +98,7 @@ public final class ChangeFlushJob {
             inputs.stream()
                 .map(
                     input ->
-                        Stream.ofNullable(filesByInput.get(input))
+                        Optional.ofNullable(filesByInput.get(input)).stream()
                             .map(ChangeFile.Builder::build)
                             .toList())
                 .toList());
