@@ -146,6 +146,7 @@ final class LoadTimeline implements LoadGenerator.OutcomeListener {
     Second second = getSecond(secondIndex);
     row.put("goodput_rows", second.writtenRowCount.sum());
     row.put("p99_ms", Math.round(getP99Millis(second.latencyNanos) * 10) / 10.0);
+    row.put("longest_stall_ms", TimeUnit.NANOSECONDS.toMillis(second.longestStallNanos.get()));
     row.put("failed_count", second.failureCount.sum());
   }
 
