@@ -25,6 +25,11 @@ import java.util.function.Consumer;
  * @param directory exists only when it is complete. Its siblings belong to other jars or JDKs
  */
 public record AotCache(Path directory) {
+  /** Writes the file of each role to {@code outputDirectory}, with a cluster that is empty. */
+  interface Recorder {
+    void recordFiles(LocalCluster cluster, Path outputDirectory) throws IOException;
+  }
+
   /** {@code bin/regionstore} sets it to a path with the checksum of the jar and the JDK. */
   private static final String DIRECTORY_PROPERTY = "regionstore.aot-directory";
 
@@ -71,6 +76,10 @@ public record AotCache(Path directory) {
 
   /** Records the cache unless it exists, and deletes the others. Concurrent programs take turns. */
   public void recordIfAbsent(Consumer<String> progressListener) throws IOException {
+    recordIfAbsent(progressListener, AotCache::recordFiles);
+  }
+
+  void recordIfAbsent(Consumer<String> progressListener, Recorder recorder) throws IOException {
     if (isRecorded()) {
       return;
     }
@@ -91,7 +100,14 @@ public record AotCache(Path directory) {
           Directories.deleteRecursively(staleDirectory);
         }
       }
-      recordFiles(LocalCluster.openOrCreate(trainingDirectory));
+      LocalCluster cluster = LocalCluster.openOrCreate(trainingDirectory);
+      try {
+        Path outputDirectory = Files.createDirectory(trainingDirectory.resolve("output"));
+        recorder.recordFiles(cluster, outputDirectory);
+        Files.move(outputDirectory, directory, StandardCopyOption.ATOMIC_MOVE);
+      } finally {
+        cluster.destroy();
+      }
     }
   }
 
@@ -99,7 +115,7 @@ public record AotCache(Path directory) {
     return isRecorded() ? List.of("-XX:AOTCache=" + directory.resolve(role + ".aot")) : List.of();
   }
 
-  private void recordFiles(LocalCluster cluster) throws IOException {
+  private static void recordFiles(LocalCluster cluster, Path outputDirectory) throws IOException {
     // The processes of a local cluster outlive this JVM.
     var shutdownHook =
         new Thread(
@@ -112,13 +128,11 @@ public record AotCache(Path directory) {
       for (ProcessStatus process : processes) {
         cluster.signalProcess(process.name(), Signal.TERM); // The JVM writes the file at its exit.
       }
-      Path outputDirectory = Files.createDirectory(cluster.getDirectory().resolve("output"));
       for (ProcessStatus process : processes) {
         Files.move(awaitOutput(cluster, process), outputDirectory.resolve(process.role() + ".aot"));
       }
-      Files.move(outputDirectory, directory, StandardCopyOption.ATOMIC_MOVE);
     } finally {
-      cluster.destroy();
+      cluster.stop();
       Runtime.getRuntime().removeShutdownHook(shutdownHook);
     }
   }

@@ -3,6 +3,7 @@ package io.regionstore.launcher;
 import static io.regionstore.launcher.WarmupCluster.FAMILY;
 import static io.regionstore.launcher.WarmupCluster.TABLE;
 
+import io.regionstore.client.Admin;
 import io.regionstore.client.AsyncAdmin;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.region.core.RegionSettings;
@@ -18,15 +19,16 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * The run from which the JVMs of a temporary cluster record an {@link AotCache}: requests, splits,
- * moves and compactions, the loss of one process of each role, and the return of those processes.
+ * The run from which the JVMs of a temporary cluster record an {@link AotCache}: a restart of all
+ * processes under load, requests, splits, moves and compactions, the loss of one process of each
+ * role, and the return of those processes.
  */
 final class AotTraining {
   private static final String TRAINED_REGION_SERVER = "region-server-1";
   private static final String LOST_REGION_SERVER = "region-server-2";
   private static final String LOST_FILE_SERVER = "file-server-3";
 
-  private static final int BACKLOG_BATCH_COUNT = 800;
+  private static final int BACKLOG_BATCHES_PER_STEP = 2;
 
   /** On busy CPUs, a failover can take longer than the default timeout. */
   private static final Duration OPERATION_TIMEOUT = Duration.ofMinutes(2);
@@ -41,7 +43,7 @@ final class AotTraining {
     this.stepCount = stepCount;
   }
 
-  /** Starts the cluster, and returns one process of each role that has run throughout. */
+  /** Starts the cluster, and returns one process of each role that has run since the restart. */
   List<ProcessStatus> runTraining(List<String> jvmOptions) throws IOException {
     cluster.start(
         new ClusterOptions()
@@ -49,7 +51,7 @@ final class AotTraining {
             .setRegionServerCount(2)
             .setFileServerCount(3)
             .addGateway()
-            .setJvmOptions(jvmOptions)
+            .setJvmOptions(List.of("-XX:TieredStopAtLevel=1"))
             // The profiles would otherwise include the simulated network and disks.
             .putSetting(ServerSettings.WARMUP_ENABLED.key(), "false")
             .putSetting(ServerSettings.STOP_TIMEOUT.key(), "1s")
@@ -62,12 +64,19 @@ final class AotTraining {
       var workload =
           new SampleWorkload(admin, client.getAsyncTable(TABLE), CompletableFuture::join, 1);
       workload.createTable(/* hasSeriesIndex= */ true);
+      int backlogBatchCount = BACKLOG_BATCHES_PER_STEP * stepCount;
+      workload.sendRequests(backlogBatchCount).join(); // The restart replays these rows.
+      cluster.stop();
+      CompletableFuture<Void> restartBacklog = workload.sendRequests(backlogBatchCount);
+      cluster.start(new ClusterOptions().setJvmOptions(jvmOptions));
+      restartBacklog.join();
+      deposeActiveMaster(client.getAdmin());
       workload.runSteps(stepCount, () -> moveNextRegion(admin));
 
       List<String> lostNames = selectLostNames(client.getAdmin().getClusterStatus().masterName());
-      workload.sendRequests(BACKLOG_BATCH_COUNT).join(); // The successor recovers these rows.
+      workload.sendRequests(backlogBatchCount).join(); // The successor recovers these rows.
       cluster.signalProcess(LOST_REGION_SERVER, Signal.STOP);
-      CompletableFuture<Void> backlog = workload.sendRequests(BACKLOG_BATCH_COUNT);
+      CompletableFuture<Void> backlog = workload.sendRequests(backlogBatchCount);
       for (String name : lostNames) {
         cluster.signalProcess(name, Signal.KILL);
       }
@@ -82,6 +91,14 @@ final class AotTraining {
           .map(role -> selectProcess(role, process -> !lostNames.contains(process.name())))
           .toList();
     }
+  }
+
+  /** The master that has loaded the metadata from its files then also takes over as a standby. */
+  private void deposeActiveMaster(Admin admin) throws IOException {
+    String name = admin.getClusterStatus().masterName();
+    cluster.signalProcess(name, Signal.STOP);
+    admin.getClusterStatus(); // Only the successor can respond.
+    cluster.signalProcess(name, Signal.CONT);
   }
 
   private List<String> selectLostNames(String activeMasterName) {

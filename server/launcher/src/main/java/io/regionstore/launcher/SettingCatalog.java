@@ -14,9 +14,13 @@ import io.regionstore.runtime.StoreException;
 import io.regionstore.s3.S3Configuration;
 import io.regionstore.security.SecuritySettings;
 import io.regionstore.storage.StorageSettings;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Every setting of every module. All roles accept all keys, so that they can share a template. */
@@ -35,6 +39,12 @@ public final class SettingCatalog {
           new Section("Master", MasterSettings.ALL),
           new Section("Backups", BackupSettings.ALL),
           new Section("Gateway", GatewaySettings.ALL));
+
+  private static final Map<String, Setting<?>> SETTINGS_BY_KEY =
+      SECTIONS.stream()
+          .flatMap(section -> section.settings().stream())
+          .collect(
+              Collectors.toMap(Setting::key, it -> it, (first, _) -> first, LinkedHashMap::new));
 
   private static final Set<String> REMOVED_TIMEOUT_KEYS =
       Set.of("coordinator.absent-member-timeout", "file-service.lost-replica-timeout");
@@ -106,18 +116,17 @@ public final class SettingCatalog {
                 + " Delete it from the configuration, or pass '--set %1$s=' to 'cluster start'."
                 + " To end a wait for a lost disk, run 'regionstore node declare-lost NAME --yes'")
             .formatted(key));
-    Setting<?> nearestSetting =
-        SECTIONS.stream()
-            .flatMap(section -> section.settings().stream())
-            .min(Comparator.comparingInt(setting -> computeEditDistance(key, setting.key())))
-            .orElseThrow();
-    if (!nearestSetting.key().equals(key)) {
+    Setting<?> setting = SETTINGS_BY_KEY.get(key);
+    if (setting == null) {
+      String nearestKey =
+          Collections.min(
+              SETTINGS_BY_KEY.keySet(),
+              Comparator.comparingInt(knownKey -> computeEditDistance(key, knownKey)));
       throw new StoreException(
           ErrorCode.INVALID_ARGUMENT,
-          "unknown setting %s: the nearest known key is %s"
-              .formatted(displayText, nearestSetting.key()));
+          "unknown setting %s: the nearest known key is %s".formatted(displayText, nearestKey));
     }
-    return nearestSetting;
+    return setting;
   }
 
   /** Returns the Levenshtein distance. */
