@@ -120,6 +120,7 @@ public final class RegionServer implements Service {
 
   private StorageProvider storageProvider = StorageProvider.NONE;
   private boolean isRegistering;
+  private long registrationId;
   private boolean isDraining;
   private volatile boolean isRunningWarmup;
   private boolean isInSlowStart = true;
@@ -147,6 +148,7 @@ public final class RegionServer implements Service {
     this.rateLimiter = rateLimiter;
     this.processBudgets = processBudgets;
     this.process = process;
+    registrationId = process.environment().getRandom().nextLong();
     addressText = process.address().toString();
     startNanos = getNowNanos();
     fileService = new FileServiceClient(process);
@@ -389,6 +391,7 @@ public final class RegionServer implements Service {
             .setName(process.name())
             .setAddress(addressText)
             .setShardIndex(process.address().shardIndex())
+            .setRequestId(registrationId)
             .build();
     isRegistering = true;
     return master
@@ -397,6 +400,7 @@ public final class RegionServer implements Service {
         .thenCompose(
             response -> {
               membership = new Joining(response.getServerId());
+              registrationId++;
               // No change of rights before the registration has waited for this incarnation.
               return policyRefresher
                   .refreshPolicy(process)

@@ -39,6 +39,10 @@ final class ServerRegistry {
   private final Map<Address, ProcessSession> processesByAddress = new LinkedHashMap<>();
   private final Map<Address, ServerWeight> weightsByAddress = new HashMap<>();
 
+  /** The recent registrations, whose retries get the same session. */
+  private final Map<RegisterRequest, CompletableFuture<ServerSession>> registrationsByRequest =
+      new HashMap<>();
+
   /** The dead servers that can still acknowledge requests, each with its last known map version. */
   private final Map<Long, Long> mapVersionsByUnfencedId = new TreeMap<>();
 
@@ -67,6 +71,19 @@ final class ServerRegistry {
     } catch (IllegalArgumentException exception) {
       return Futures.fail(ErrorCode.INVALID_ARGUMENT, "invalid address: " + exception.getMessage());
     }
+    CompletableFuture<ServerSession> previous = registrationsByRequest.get(request);
+    if (previous != null && (!previous.isDone() || !previous.resultNow().isDead())) {
+      return previous;
+    }
+    CompletableFuture<ServerSession> registration = commitRegistration(request);
+    registrationsByRequest.put(request, registration);
+    Runnable removal = () -> registrationsByRequest.remove(request, registration);
+    Futures.handleOutcome(
+        registration, _ -> term.schedule(PROCESS_RETENTION, removal), _ -> removal.run());
+    return registration;
+  }
+
+  private CompletableFuture<ServerSession> commitRegistration(RegisterRequest request) {
     return store
         .transact(
             edit -> {
