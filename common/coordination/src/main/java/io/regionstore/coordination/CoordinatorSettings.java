@@ -26,7 +26,8 @@ public final class CoordinatorSettings {
       Setting.ofDuration(
           "coordinator.join-timeout",
           "10s",
-          "The time that a follower has to connect to a new leader and copy its data. A coordinator"
+          "The time that a follower has to connect to a new leader and copy its data, to which"
+              + " the leader adds 20 s per million records. A coordinator"
               + " leaves its quorum if a disk write exceeds both this and twice the failure timeout.");
 
   public static final List<Setting<?>> ALL = List.of(COORDINATORS, FAILURE_TIMEOUT, JOIN_TIMEOUT);

@@ -188,7 +188,7 @@ final class LeaderLocator {
     LeaderRoute newRoute =
         previousRoute != null && previousRoute.hasTarget(member, leader)
             ? previousRoute
-            : new LeaderRoute(transport, member, leader, callTimeout);
+            : new LeaderRoute(loop, transport, member, leader, callTimeout);
     newRoute.markResponsive();
     route = newRoute;
     CompletableFuture<LeaderRoute> awaitedRoute = nextRoute;

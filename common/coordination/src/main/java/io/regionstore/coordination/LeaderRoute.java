@@ -1,7 +1,10 @@
 package io.regionstore.coordination;
 
 import io.regionstore.coordination.StoreMessages.FindLeaderResponse;
+import io.regionstore.coordination.StoreMessages.OperationResult;
+import io.regionstore.coordination.StoreMessages.StoreOperation;
 import io.regionstore.coordination.StoreMessages.StoreRequest;
+import io.regionstore.coordination.StoreMessages.StoreResponse;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.ServerProtocol;
@@ -14,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
  * The member through which a process reaches the leader of one epoch, and the calls that are
@@ -28,12 +32,20 @@ final class LeaderRoute {
   private final FindLeaderResponse leader;
   private final Duration callTimeout;
   private final Map<Long, CompletableFuture<?>> pendingCalls = new LinkedHashMap<>();
+  private final OperationBatcher reads;
+  private final OperationBatcher writes;
   private long lastCallId;
   private int unresponsiveCheckCount;
   private boolean hasFailed;
 
   LeaderRoute(
-      Transport transport, Address member, FindLeaderResponse leader, Duration callTimeout) {
+      Executor loop,
+      Transport transport,
+      Address member,
+      FindLeaderResponse leader,
+      Duration callTimeout) {
+    reads = new OperationBatcher(loop, batch -> sendRequest(StoreMethods.READ_RECORDS, batch));
+    writes = new OperationBatcher(loop, batch -> sendRequest(StoreMethods.WRITE_RECORDS, batch));
     this.transport = transport;
     this.member = member;
     this.leader = leader;
@@ -41,15 +53,33 @@ final class LeaderRoute {
   }
 
   /** Fails with {@code INVALID_ARGUMENT}, {@code UNAVAILABLE} or {@code OUTCOME_UNKNOWN}. */
-  <R> CompletableFuture<R> sendRequest(
-      RpcMethod<StoreRequest, R> method, StoreRequest.Builder request) {
-    var result = new CompletableFuture<R>();
+  CompletableFuture<OperationResult> sendOperation(StoreOperation operation) {
+    return (StoreMethods.isWrite(operation) ? writes : reads)
+        .submitOperation(operation)
+        .thenApply(
+            result -> {
+              if (result.getErrorCode() != 0) {
+                throw convertFailure(
+                    new StoreException(
+                        ErrorCode.fromNumber(result.getErrorCode()), result.getErrorMessage()));
+              }
+              return result;
+            });
+  }
+
+  private CompletableFuture<StoreResponse> sendRequest(
+      RpcMethod<StoreRequest, StoreResponse> method, List<StoreOperation> operations) {
+    var result = new CompletableFuture<StoreResponse>();
     long callId = ++lastCallId;
     pendingCalls.put(callId, result);
-    request.setIdentity(leader.getIdentity()).setAllowsRelay(leader.getIsRelayed());
+    StoreRequest request =
+        StoreRequest.newBuilder()
+            .setIdentity(leader.getIdentity())
+            .setAllowsRelay(leader.getIsRelayed())
+            .addAllOperations(operations)
+            .build();
     Futures.handleOutcome(
-        transport.call(
-            CoordinatorSettings.getRpcAddress(member), method, request.build(), callTimeout),
+        transport.call(CoordinatorSettings.getRpcAddress(member), method, request, callTimeout),
         response -> {
           pendingCalls.remove(callId);
           unresponsiveCheckCount = 0;
@@ -57,11 +87,15 @@ final class LeaderRoute {
         },
         failure -> {
           pendingCalls.remove(callId);
-          hasFailed = true;
-          result.completeExceptionally(
-              new StoreException(convertErrorCode(failure), describeFailure(member, failure)));
+          result.completeExceptionally(convertFailure(failure));
         });
     return result;
+  }
+
+  /** Also makes the next call search for the leader. */
+  private StoreException convertFailure(Throwable failure) {
+    hasFailed = true;
+    return new StoreException(convertErrorCode(failure), describeFailure(member, failure));
   }
 
   boolean hasTarget(Address otherMember, FindLeaderResponse otherLeader) {

@@ -1,12 +1,12 @@
 package io.regionstore.coordination;
 
-import com.google.protobuf.BoolValue;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.regionstore.coordination.StoreMessages.FindLeaderResponse;
-import io.regionstore.coordination.StoreMessages.ListRecordsResponse;
-import io.regionstore.coordination.StoreMessages.ReadRecordsResponse;
+import io.regionstore.coordination.StoreMessages.StoreOperation;
+import io.regionstore.coordination.StoreMessages.StoreOperation.Kind;
 import io.regionstore.coordination.StoreMessages.StoreRequest;
+import io.regionstore.coordination.StoreMessages.StoreResponse;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.TrafficClass;
 import java.time.Duration;
@@ -23,18 +23,19 @@ public final class StoreMethods {
 
   public static final RpcMethod<StoreRequest, FindLeaderResponse> FIND_LEADER =
       defineMethod(410, "FindLeader", FindLeaderResponse.parser());
-  public static final RpcMethod<StoreRequest, ReadRecordsResponse> READ_RECORDS =
-      defineMethod(411, "ReadRecords", ReadRecordsResponse.parser());
-  public static final RpcMethod<StoreRequest, ListRecordsResponse> LIST_RECORDS =
-      defineMethod(412, "ListRecords", ListRecordsResponse.parser());
-  public static final RpcMethod<StoreRequest, BoolValue> CREATE_RECORD =
-      defineMethod(413, "CreateRecord", BoolValue.parser());
-  public static final RpcMethod<StoreRequest, BoolValue> UPDATE_RECORD =
-      defineMethod(414, "UpdateRecord", BoolValue.parser());
-  public static final RpcMethod<StoreRequest, BoolValue> DELETE_RECORD =
-      defineMethod(415, "DeleteRecord", BoolValue.parser());
+
+  /** Takes reads and listings, which wait for no disk. */
+  public static final RpcMethod<StoreRequest, StoreResponse> READ_RECORDS =
+      defineMethod(411, "ReadRecords", StoreResponse.parser());
+
+  public static final RpcMethod<StoreRequest, StoreResponse> WRITE_RECORDS =
+      defineMethod(412, "WriteRecords", StoreResponse.parser());
 
   private StoreMethods() {}
+
+  static boolean isWrite(StoreOperation operation) {
+    return operation.getKind() != Kind.READ && operation.getKind() != Kind.LIST;
+  }
 
   private static <R extends MessageLite> RpcMethod<StoreRequest, R> defineMethod(
       int id, String name, Parser<R> responseParser) {

@@ -1,11 +1,10 @@
 package io.regionstore.coordination;
 
-import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
-import io.regionstore.coordination.StoreMessages.ReadRecordsResponse;
-import io.regionstore.coordination.StoreMessages.StoreRequest;
+import io.regionstore.coordination.StoreMessages.OperationResult;
+import io.regionstore.coordination.StoreMessages.StoreOperation;
+import io.regionstore.coordination.StoreMessages.StoreOperation.Kind;
 import io.regionstore.rpc.Address;
-import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
@@ -16,7 +15,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.zookeeper.common.PathUtils;
 
@@ -64,25 +62,20 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
     if (paths.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
-    return sendRequest(
-            StoreMethods.READ_RECORDS,
-            StoreRequest.newBuilder().addAllPaths(paths),
-            Futures::isTransient)
+    return sendOperation(StoreOperation.newBuilder().setKind(Kind.READ).addAllPaths(paths).build())
         .thenApply(
-            response ->
-                response.getResultsList().stream().map(ZooKeeperStore::convertResult).toList());
+            result -> result.getRecordsList().stream().map(ZooKeeperStore::convertRecord).toList());
   }
 
   @Override
   public CompletableFuture<List<String>> listChildren(String path) {
-    return sendRequest(StoreMethods.LIST_RECORDS, buildRequest(path), Futures::isTransient)
-        .thenApply(response -> List.copyOf(response.getNamesList()));
+    return sendOperation(startOperation(Kind.LIST, path).build())
+        .thenApply(result -> List.copyOf(result.getNamesList()));
   }
 
   @Override
   public CompletableFuture<Boolean> create(String path, byte[] value) {
-    return sendWrite(
-        StoreMethods.CREATE_RECORD, buildRequest(path).setValue(ByteString.copyFrom(value)));
+    return sendWrite(startOperation(Kind.CREATE, path).setValue(ByteString.copyFrom(value)));
   }
 
   @Override
@@ -93,16 +86,14 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
           ErrorCode.INVALID_ARGUMENT, "expectedVersion=" + expectedVersion + " is negative");
     }
     return sendWrite(
-        StoreMethods.UPDATE_RECORD,
-        buildRequest(path)
+        startOperation(Kind.UPDATE, path)
             .setExpectedVersion(expectedVersion)
             .setValue(ByteString.copyFrom(value)));
   }
 
   @Override
   public CompletableFuture<Boolean> delete(String path, int expectedVersion) {
-    return sendWrite(
-        StoreMethods.DELETE_RECORD, buildRequest(path).setExpectedVersion(expectedVersion));
+    return sendWrite(startOperation(Kind.DELETE, path).setExpectedVersion(expectedVersion));
   }
 
   /** Fails later calls, and ends the retries of pending ones. It may be called on any thread. */
@@ -111,37 +102,37 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
     isClosed = true;
   }
 
-  private static StoreRequest.Builder buildRequest(String path) {
-    return StoreRequest.newBuilder().addPaths(path);
+  private static StoreOperation.Builder startOperation(Kind kind, String path) {
+    return StoreOperation.newBuilder().setKind(kind).addPaths(path);
   }
 
-  private static Optional<VersionedRecord> convertResult(ReadRecordsResponse.Result result) {
-    return result.hasVersion()
-        ? Optional.of(new VersionedRecord(result.getValue().toByteArray(), result.getVersion()))
+  private static Optional<VersionedRecord> convertRecord(OperationResult.Record record) {
+    return record.hasVersion()
+        ? Optional.of(new VersionedRecord(record.getValue().toByteArray(), record.getVersion()))
         : Optional.empty();
   }
 
-  private CompletableFuture<Boolean> sendWrite(
-      RpcMethod<StoreRequest, BoolValue> method, StoreRequest.Builder request) {
-    return sendRequest(
-            method, request, failure -> StoreException.getCode(failure) == ErrorCode.UNAVAILABLE)
-        .thenApply(BoolValue::getValue);
+  private CompletableFuture<Boolean> sendWrite(StoreOperation.Builder operation) {
+    return sendOperation(operation.build()).thenApply(OperationResult::getIsApplied);
   }
 
-  private <R> CompletableFuture<R> sendRequest(
-      RpcMethod<StoreRequest, R> method,
-      StoreRequest.Builder request,
-      Predicate<Throwable> isRetryable) {
+  private CompletableFuture<OperationResult> sendOperation(StoreOperation operation) {
     return Futures.retryFor(
         environment,
         RETRY_WINDOW,
-        failure -> !isClosed && isRetryable.test(failure),
+        failure -> !isClosed && isRetryable(operation, failure),
         () -> {
-          request.getPathsList().forEach(path -> checkRecord(path, request.getValue().size()));
+          operation.getPathsList().forEach(path -> checkRecord(path, operation.getValue().size()));
           return isClosed
               ? Futures.fail(ErrorCode.UNAVAILABLE, "the coordination store is closed")
-              : locator.awaitRoute().thenCompose(route -> route.sendRequest(method, request));
+              : locator.awaitRoute().thenCompose(route -> route.sendOperation(operation));
         });
+  }
+
+  private static boolean isRetryable(StoreOperation operation, Throwable failure) {
+    return StoreMethods.isWrite(operation)
+        ? StoreException.getCode(failure) == ErrorCode.UNAVAILABLE
+        : Futures.isTransient(failure);
   }
 
   private static void checkRecord(String path, int valueBytes) {

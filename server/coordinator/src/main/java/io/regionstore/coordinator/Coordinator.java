@@ -117,6 +117,7 @@ public final class Coordinator implements Service {
 
   private void maintainPeer(GuardedPeer peer, LeaderPlacement placement) {
     peer.applyPingTimeout();
+    peer.applyJoinTimeout(peer.findLeaderServer().isPresent());
     // Without transactions, nothing else would notice a corrupt tree.
     Futures.logFailure(
         DiskTasks.runOnDisk(environment, peer.getTree()::verifyDigest),

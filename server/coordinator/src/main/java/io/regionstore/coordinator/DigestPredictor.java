@@ -1,5 +1,8 @@
 package io.regionstore.coordinator;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
@@ -7,10 +10,12 @@ import java.util.function.Consumer;
 import org.apache.jute.Record;
 import org.apache.zookeeper.ZooDefs.OpCode;
 import org.apache.zookeeper.data.StatPersisted;
+import org.apache.zookeeper.server.ByteBufferInputStream;
 import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.DigestCalculator;
 import org.apache.zookeeper.server.NodeHashMapImpl;
+import org.apache.zookeeper.txn.CheckVersionTxn;
 import org.apache.zookeeper.txn.CloseSessionTxn;
 import org.apache.zookeeper.txn.CreateSessionTxn;
 import org.apache.zookeeper.txn.CreateTxn;
@@ -18,6 +23,7 @@ import org.apache.zookeeper.txn.DeleteTxn;
 import org.apache.zookeeper.txn.ErrorTxn;
 import org.apache.zookeeper.txn.MultiTxn;
 import org.apache.zookeeper.txn.SetDataTxn;
+import org.apache.zookeeper.txn.Txn;
 import org.apache.zookeeper.txn.TxnHeader;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +62,11 @@ final class DigestPredictor {
       isDigestKnown = true;
     }
     lastZxid = header.getZxid();
+    applyChange(header, proposal);
+    return isDigestKnown ? OptionalLong.of(treeDigest) : OptionalLong.empty();
+  }
+
+  private void applyChange(TxnHeader header, @Nullable Record proposal) {
     switch (proposal) {
       case CreateTxn creation when !creation.getEphemeral() -> {
         updateParent(creation.getPath(), stat -> stat.setCversion(creation.getParentCVersion()));
@@ -73,14 +84,35 @@ final class DigestPredictor {
         stat.setMtime(header.getTime());
         replaceNode(update.getPath(), new DataNode(update.getData(), 0L, stat));
       }
-      case MultiTxn multi ->
-          isDigestKnown &=
-              multi.getTxns().stream().allMatch(part -> part.getType() == OpCode.check);
+      case MultiTxn multi -> {
+        if (multi.getTxns().stream().noneMatch(part -> part.getType() == OpCode.error)) {
+          multi.getTxns().forEach(part -> applyChange(header, decodePart(part)));
+        }
+      }
       case CloseSessionTxn closure -> isDigestKnown &= closure.getPaths2Delete().isEmpty();
-      case CreateSessionTxn _, ErrorTxn _ -> {}
+      case CheckVersionTxn _, CreateSessionTxn _, ErrorTxn _ -> {}
       case null, default -> isDigestKnown = false;
     }
-    return isDigestKnown ? OptionalLong.of(treeDigest) : OptionalLong.empty();
+  }
+
+  /** Returns null for a type that {@code LeaderStore} never causes. */
+  private static @Nullable Record decodePart(Txn part) {
+    Record change =
+        switch (part.getType()) {
+          case OpCode.create -> new CreateTxn();
+          case OpCode.delete -> new DeleteTxn();
+          case OpCode.setData -> new SetDataTxn();
+          case OpCode.check -> new CheckVersionTxn();
+          default -> null;
+        };
+    if (change != null) {
+      try {
+        ByteBufferInputStream.byteBuffer2Record(ByteBuffer.wrap(part.getData()), change);
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }
+    return change;
   }
 
   private void updateParent(String childPath, Consumer<StatPersisted> change) {

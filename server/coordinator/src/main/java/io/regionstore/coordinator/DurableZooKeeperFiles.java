@@ -23,6 +23,7 @@ import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.persistence.Util;
+import org.apache.zookeeper.txn.MultiTxn;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,6 +67,11 @@ final class DurableZooKeeperFiles extends FileTxnSnapLog {
     super(directory, directory);
     this.directory = new ZooKeeperDirectory(getSnapDir().toPath());
     this.monitor = monitor;
+  }
+
+  /** Returns the number of parts of a transaction, which determines the time of its replay. */
+  static int countWrites(Request request) {
+    return request.getTxn() instanceof MultiTxn multi ? multi.getTxns().size() : 1;
   }
 
   /** Returns the last transaction that this process has logged and not truncated, or -1. */
@@ -166,7 +172,7 @@ final class DurableZooKeeperFiles extends FileTxnSnapLog {
           hasUnsyncedRecord = true;
           hasUnsyncedLogName |= isLogClosed;
           isLogClosed = false;
-          logFileRecordCount++;
+          logFileRecordCount += countWrites(request);
         });
     return true;
   }

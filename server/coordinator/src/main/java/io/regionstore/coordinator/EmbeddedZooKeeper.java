@@ -377,7 +377,7 @@ final class EmbeddedZooKeeper {
     newPeer.setElectionType(FAST_LEADER_ELECTION);
     newPeer.setTickTime(TICK_MILLIS);
     newPeer.setSyncLimit(failureTicks);
-    newPeer.setInitLimit(joinTicks);
+    newPeer.setMinJoinTicks(joinTicks);
     newPeer.setConnectToLearnerMasterLimit(failureTicks);
     newPeer.setMaxSessionTimeout(MAX_SESSION_TIMEOUT_MILLIS);
     newPeer.setSslQuorum(ZooKeeperTls.isEnabled());

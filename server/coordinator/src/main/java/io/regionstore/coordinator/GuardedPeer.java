@@ -46,7 +46,11 @@ final class GuardedPeer extends QuorumPeer {
   /** A quorum gets the whole failure timeout at first, so that overload causes no election loop. */
   private static final Duration MIN_STABLE_TIME = Duration.ofSeconds(3);
 
+  /** A follower takes about 5 µs per znode to receive and store a snapshot. */
+  private static final Duration JOIN_TIME_PER_ZNODE = Duration.ofNanos(20_000);
+
   private final DurableZooKeeperFiles files;
+  private volatile int minJoinTicks;
   private final Ensemble ensemble;
   private final IncarnationFence fence;
   private final VerifiedDatabase database;
@@ -136,6 +140,20 @@ final class GuardedPeer extends QuorumPeer {
     return address != null && Thread.currentThread() instanceof QuorumCnxManager.Listener
         ? new MultipleAddresses(address)
         : super.getElectionAddress();
+  }
+
+  /** Sets the time that a follower has to join, to which a leader adds for its snapshot. */
+  void setMinJoinTicks(int tickCount) {
+    minJoinTicks = tickCount;
+    setInitLimit(tickCount);
+  }
+
+  /** Gives the followers of a leader the time to copy its present tree. */
+  void applyJoinTimeout(boolean isLeader) {
+    long copyMillis = isLeader ? JOIN_TIME_PER_ZNODE.multipliedBy(getZnodeCount()).toMillis() : 0;
+    // The setter logs each call.
+    initLimit =
+        Math.clamp(minJoinTicks + copyMillis / getTickTime(), 0, Integer.MAX_VALUE / getTickTime());
   }
 
   int getZnodeCount() {
@@ -413,6 +431,7 @@ final class GuardedPeer extends QuorumPeer {
           setPeerState(ServerState.LOOKING);
           Thread.sleep(REJECTION_PAUSE_MILLIS);
         }
+        applyJoinTimeout(vote != null && vote.getId() == getMyId());
         return vote;
       }
 

@@ -21,7 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.apache.jute.Record;
+import java.util.function.Supplier;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.KeeperException.NoNodeException;
@@ -30,9 +30,6 @@ import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooDefs.Ids;
 import org.apache.zookeeper.ZooDefs.OpCode;
 import org.apache.zookeeper.data.Stat;
-import org.apache.zookeeper.proto.CreateRequest;
-import org.apache.zookeeper.proto.DeleteRequest;
-import org.apache.zookeeper.proto.SetDataRequest;
 import org.jspecify.annotations.Nullable;
 
 /** The coordination store inside the leader of one epoch. Confined to the event loop. */
@@ -42,7 +39,6 @@ final class LeaderStore implements CoordinationStore, ReadBarrier.Quorum {
           416, "GetQuorumView", TrafficClass.CONTROL, Empty.parser(), QuorumView.parser());
 
   private static final Duration VIEW_TIMEOUT = Duration.ofMillis(200);
-  private static final int MAX_PENDING_WRITES = 1 << 14;
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
   private static final byte[] EMPTY_VALUE = {};
 
@@ -51,16 +47,13 @@ final class LeaderStore implements CoordinationStore, ReadBarrier.Quorum {
   private final Ensemble ensemble;
   private final LeaderServer server;
   private final ReadBarrier barrier;
+  private final GroupCommitter committer;
 
   /** A quorum compares the digest of this commit, which {@link SnapshotApproval} requires. */
   private @Nullable CompletableFuture<Void> firstCommit;
 
   private Optional<StoreIdentity> verifiedIdentity = Optional.empty();
 
-  /** ZooKeeper completes the writes in order. */
-  private CompletableFuture<?> lastWrite = Futures.completedVoid();
-
-  private int pendingWriteCount;
   private boolean isDraining;
 
   LeaderStore(
@@ -69,6 +62,9 @@ final class LeaderStore implements CoordinationStore, ReadBarrier.Quorum {
     this.ensemble = ensemble;
     this.server = server;
     barrier = new ReadBarrier(environment.getEventLoop(), this, ensemble.getQuorumPeerCount());
+    committer =
+        new GroupCommitter(
+            environment.getEventLoop(), server.getPeer()::getTree, this::commitTransaction);
     this.transport = transport;
   }
 
@@ -87,7 +83,7 @@ final class LeaderStore implements CoordinationStore, ReadBarrier.Quorum {
     isDraining = true;
     return Futures.awaitEnd(
         CompletableFuture.anyOf(
-            lastWrite, Futures.sleep(environment.getEventLoop(), DRAIN_TIMEOUT)));
+            committer.close(), Futures.sleep(environment.getEventLoop(), DRAIN_TIMEOUT)));
   }
 
   /** Must precede every request. See {@link ClusterIdCheck} and {@link DeploymentCheck}. */
@@ -124,26 +120,28 @@ final class LeaderStore implements CoordinationStore, ReadBarrier.Quorum {
     return barrier.awaitRound();
   }
 
-  @Override
-  public CompletableFuture<Optional<VersionedRecord>> read(String path) {
-    return barrier.awaitRound().thenApply(_ -> findRecord(path));
+  /** Runs {@code reader}, which may call {@link #findRecord} and {@link #listNames}. */
+  <T> CompletableFuture<T> readTree(Supplier<T> reader) {
+    return barrier.awaitRound().thenApply(_ -> reader.get());
   }
 
   @Override
-  public CompletableFuture<List<Optional<VersionedRecord>>> readAll(List<String> paths) {
-    return barrier.awaitRound().thenApply(_ -> paths.stream().map(this::findRecord).toList());
+  public CompletableFuture<Optional<VersionedRecord>> read(String path) {
+    return readTree(() -> findRecord(path));
   }
 
   @Override
   public CompletableFuture<List<String>> listChildren(String path) {
-    return barrier.awaitRound().thenApply(_ -> listNames(path));
+    return readTree(() -> listNames(path));
   }
 
   @Override
   public CompletableFuture<Boolean> create(String path, byte[] value) {
-    var request =
-        new CreateRequest(path, value, Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT.toFlag());
-    return submitWrite(OpCode.create, request)
+    return committer
+        .submitWrite(
+            Op.create(path, value, Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT),
+            ANY_VERSION,
+            value.length)
         .thenCompose(
             code ->
                 code == Code.NONODE
@@ -154,17 +152,19 @@ final class LeaderStore implements CoordinationStore, ReadBarrier.Quorum {
 
   @Override
   public CompletableFuture<Boolean> compareAndSet(String path, int expectedVersion, byte[] value) {
-    return submitWrite(OpCode.setData, new SetDataRequest(path, value, expectedVersion))
+    return committer
+        .submitWrite(Op.setData(path, value, expectedVersion), expectedVersion, value.length)
         .thenApply(code -> isApplied(path, code));
   }
 
   @Override
   public CompletableFuture<Boolean> delete(String path, int expectedVersion) {
-    return submitWrite(OpCode.delete, new DeleteRequest(path, expectedVersion))
+    return committer
+        .submitWrite(Op.delete(path, expectedVersion), expectedVersion, 0)
         .thenApply(code -> isApplied(path, code));
   }
 
-  private Optional<VersionedRecord> findRecord(String path) {
+  Optional<VersionedRecord> findRecord(String path) {
     if (path.equals(DeploymentCheck.MEMBERS_PATH)) {
       return Optional.of(new VersionedRecord(ensemble.formatMembers().getBytes(UTF_8), 0));
     }
@@ -180,7 +180,7 @@ final class LeaderStore implements CoordinationStore, ReadBarrier.Quorum {
     }
   }
 
-  private List<String> listNames(String path) {
+  List<String> listNames(String path) {
     try {
       return server
           .getPeer()
@@ -226,24 +226,17 @@ final class LeaderStore implements CoordinationStore, ReadBarrier.Quorum {
 
   @Override
   public CompletableFuture<Void> commitEmptyTransaction() {
-    return submitWrite(OpCode.multi, new MultiOperationRecord(List.of(Op.check("/", ANY_VERSION))))
-        .thenRun(() -> {});
+    return committer.awaitCommit();
   }
 
-  private CompletableFuture<Code> submitWrite(int operationCode, Record operation) {
-    if (isDraining) {
-      return Futures.fail(ErrorCode.UNAVAILABLE, "it is handing over its leadership");
-    }
-    if (pendingWriteCount >= MAX_PENDING_WRITES) {
-      return Futures.fail(ErrorCode.UNAVAILABLE, "it has " + pendingWriteCount + " pending writes");
-    }
-    pendingWriteCount++;
+  private CompletableFuture<Code> commitTransaction(List<Op> operations) {
+    Op first = operations.getFirst();
+    // ZooKeeper accepts a check only as a part.
     CompletableFuture<Code> result =
-        server
-            .submitWrite(operationCode, operation)
-            .whenCompleteAsync((_, _) -> pendingWriteCount--, environment.getEventLoop());
-    lastWrite = result;
-    return result;
+        operations.size() == 1 && first.getType() != OpCode.check
+            ? server.submitWrite(first.getType(), first.toRequestRecord())
+            : server.submitWrite(OpCode.multi, new MultiOperationRecord(operations));
+    return result.whenCompleteAsync((_, _) -> {}, environment.getEventLoop());
   }
 
   private static boolean isApplied(String path, Code code) {

@@ -1,11 +1,6 @@
 package io.regionstore.coordinator;
 
-import com.google.protobuf.BoolValue;
-import com.google.protobuf.UnsafeByteOperations;
-import io.regionstore.coordination.CoordinationStore.VersionedRecord;
 import io.regionstore.coordination.StoreMessages.FindLeaderResponse;
-import io.regionstore.coordination.StoreMessages.ListRecordsResponse;
-import io.regionstore.coordination.StoreMessages.ReadRecordsResponse;
 import io.regionstore.coordination.StoreMessages.StoreIdentity;
 import io.regionstore.coordination.StoreMessages.StoreRequest;
 import io.regionstore.coordination.StoreMethods;
@@ -60,29 +55,8 @@ final class StoreService {
                 .flatMap(GuardedPeer::findQuorumView)
                 .map(CompletableFuture::completedFuture)
                 .orElseGet(() -> Futures.fail(ErrorCode.UNAVAILABLE, NO_QUORUM_MESSAGE)));
-    serveMethod(
-        StoreMethods.READ_RECORDS,
-        (store, request) ->
-            store.readAll(request.getPathsList()).thenApply(StoreService::encodeRecords));
-    serveMethod(
-        StoreMethods.LIST_RECORDS,
-        (store, request) ->
-            store
-                .listChildren(request.getPaths(0))
-                .thenApply(names -> ListRecordsResponse.newBuilder().addAllNames(names).build()));
-    serveWrite(
-        StoreMethods.CREATE_RECORD,
-        (store, request) -> store.create(request.getPaths(0), request.getValue().toByteArray()));
-    serveWrite(
-        StoreMethods.UPDATE_RECORD,
-        (store, request) ->
-            store.compareAndSet(
-                request.getPaths(0),
-                request.getExpectedVersion(),
-                request.getValue().toByteArray()));
-    serveWrite(
-        StoreMethods.DELETE_RECORD,
-        (store, request) -> store.delete(request.getPaths(0), request.getExpectedVersion()));
+    serveMethod(StoreMethods.READ_RECORDS, StoreOperations::executeReads);
+    serveMethod(StoreMethods.WRITE_RECORDS, StoreOperations::executeWrites);
   }
 
   /** If this member leads, completes its pending writes and makes the others elect a successor. */
@@ -106,12 +80,6 @@ final class StoreService {
       lastStore = new LeaderStore(environment, transport, ensemble, server);
     }
     return Optional.ofNullable(lastStore).filter(store -> !store.isDraining());
-  }
-
-  private void serveWrite(
-      RpcMethod<StoreRequest, BoolValue> method,
-      BiFunction<LeaderStore, StoreRequest, CompletableFuture<Boolean>> handler) {
-    serveMethod(method, (store, request) -> handler.apply(store, request).thenApply(BoolValue::of));
   }
 
   private <R> void serveMethod(
@@ -198,18 +166,5 @@ final class StoreService {
       LeaderStore store, StoreRequest request) {
     return store.verifyIdentity(
         Optional.of(request.getIdentity()).filter(_ -> request.hasIdentity()));
-  }
-
-  private static ReadRecordsResponse encodeRecords(List<Optional<VersionedRecord>> records) {
-    ReadRecordsResponse.Builder response = ReadRecordsResponse.newBuilder();
-    for (Optional<VersionedRecord> stored : records) {
-      ReadRecordsResponse.Result.Builder result = response.addResultsBuilder();
-      stored.ifPresent(
-          record ->
-              result
-                  .setValue(UnsafeByteOperations.unsafeWrap(record.value()))
-                  .setVersion(record.version()));
-    }
-    return response.build();
   }
 }

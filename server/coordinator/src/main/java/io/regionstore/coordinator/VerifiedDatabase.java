@@ -17,11 +17,14 @@ import org.apache.zookeeper.server.persistence.TxnLog.TxnIterator;
  * load shows a fault of that member's disk.
  */
 class VerifiedDatabase extends ZKDatabase {
+  /** In a larger tree, the 50,000 to 100,000 writes between two snapshots grow with its size. */
+  private static final int ZNODES_PER_SNAPSHOT_INTERVAL = 400_000;
+
   private final DurableZooKeeperFiles files;
   private final long clusterId;
 
-  /** The transactions that were replayed or committed since the last snapshot. */
-  private final AtomicInteger appliedTransactionCount = new AtomicInteger();
+  /** The writes that were replayed or committed since the last snapshot. */
+  private final AtomicInteger appliedWriteCount = new AtomicInteger();
 
   /** {@code clusterId} is the id that the data must have, or 0 if it is unknown. */
   VerifiedDatabase(DurableZooKeeperFiles files, long clusterId) {
@@ -128,13 +131,14 @@ class VerifiedDatabase extends ZKDatabase {
    */
   @Override
   public int getTxnCount() {
-    return Math.max(super.getTxnCount(), appliedTransactionCount.get());
+    return Math.max(super.getTxnCount(), appliedWriteCount.get())
+        / Math.max(1, getNodeCount() / ZNODES_PER_SNAPSHOT_INTERVAL);
   }
 
   @Override
   public void resetTxnCount() {
     super.resetTxnCount();
-    appliedTransactionCount.set(0);
+    appliedWriteCount.set(0);
   }
 
   /**
@@ -144,7 +148,7 @@ class VerifiedDatabase extends ZKDatabase {
    */
   @Override
   public void addCommittedProposal(Request request) {
-    appliedTransactionCount.incrementAndGet();
+    appliedWriteCount.addAndGet(DurableZooKeeperFiles.countWrites(request));
     if (!getTree().hasMismatch()) {
       super.addCommittedProposal(request);
       return;

@@ -11,10 +11,15 @@ import java.util.HashMap;
 import java.util.List;
 import org.apache.jute.BinaryInputArchive;
 import org.apache.jute.BinaryOutputArchive;
+import org.apache.jute.Record;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.util.SerializeUtils;
 import org.apache.zookeeper.txn.CreateTxn;
+import org.apache.zookeeper.txn.DeleteTxn;
+import org.apache.zookeeper.txn.MultiTxn;
+import org.apache.zookeeper.txn.SetDataTxn;
+import org.apache.zookeeper.txn.Txn;
 import org.apache.zookeeper.txn.TxnDigest;
 import org.apache.zookeeper.txn.TxnHeader;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,6 +71,38 @@ class SnapshotAwareTreeTest {
     applyAndCompare(follower, transactions.getLast());
 
     assertThatThrownBy(follower::finishReplay).isInstanceOf(DigestMismatchException.class);
+  }
+
+  @Test
+  void acceptsProposalWithSeveralWritesOnlyWithItsDigest() throws IOException {
+    var follower = new SnapshotAwareTree(_ -> {});
+    transactions.forEach(transaction -> applyAndCompare(follower, transaction));
+    var group =
+        new MultiTxn(
+            List.of(
+                encodePart(
+                    ZooDefs.OpCode.create,
+                    new CreateTxn("/1/child", new byte[1], ZooDefs.Ids.OPEN_ACL_UNSAFE, false, 1)),
+                encodePart(ZooDefs.OpCode.setData, new SetDataTxn("/1", new byte[2], 1)),
+                encodePart(ZooDefs.OpCode.delete, new DeleteTxn("/2"))));
+    var header = new TxnHeader(1, 5, 5, 5, ZooDefs.OpCode.multi);
+    leader.processTxn(header, group);
+    var digest = new TxnDigest(DIGEST_VERSION, leader.getTreeDigest());
+
+    follower.verifyProposal(header, group, digest);
+
+    var laterGroup = new MultiTxn(List.of(encodePart(ZooDefs.OpCode.delete, new DeleteTxn("/3"))));
+    assertThatThrownBy(
+            () ->
+                follower.verifyProposal(
+                    new TxnHeader(1, 6, 6, 6, ZooDefs.OpCode.multi), laterGroup, digest))
+        .isInstanceOf(DivergenceException.class);
+  }
+
+  private static Txn encodePart(int operationCode, Record change) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    change.serialize(BinaryOutputArchive.getArchive(bytes), "request");
+    return new Txn(operationCode, bytes.toByteArray());
   }
 
   private Transaction commitCreate(int zxid) {

@@ -16,6 +16,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -60,6 +61,66 @@ class ZooKeeperStoreTest {
     assertResult(store -> store.delete(path, 0), false);
     assertResult(store -> store.delete(path, 1), true);
     assertResult(store -> store.delete(path, CoordinationStore.ANY_VERSION), false);
+  }
+
+  @Test
+  void commitsConcurrentWritesTogetherAndDecidesEachAlone() {
+    assertResult(store -> store.create("/group/contended", FIRST_VALUE), true);
+    assertResult(store -> store.create("/group/obsolete", FIRST_VALUE), true);
+    long initialZxid = ensemble.getLeaderZxid();
+
+    List<Boolean> outcomes =
+        ensemble.call(
+            store -> {
+              var writes = new ArrayList<CompletableFuture<Boolean>>();
+              for (int index = 0; index < 100; index++) {
+                writes.add(store.create("/group/" + index % 50, FIRST_VALUE));
+                writes.add(store.compareAndSet("/group/contended", 0, SECOND_VALUE));
+                writes.add(store.delete("/group/obsolete", CoordinationStore.ANY_VERSION));
+              }
+              return Futures.collectAll(writes);
+            });
+
+    assertThat(outcomes).filteredOn(isApplied -> isApplied).hasSize(50 + 1 + 1);
+    assertThat(ensemble.getLeaderZxid()).isLessThan(initialZxid + 10);
+    assertResult(store -> store.listChildren("/group").thenApply(List::size), 50 + 1);
+    assertResult(
+        store -> store.read("/group/contended"), Optional.of(new VersionedRecord(SECOND_VALUE, 1)));
+  }
+
+  @Test
+  void appliesWritesBesideOneThatZooKeeperRejects() {
+    assertResult(store -> store.create("/aborted/parent/child", FIRST_VALUE), true);
+
+    assertResult(
+        store ->
+            Futures.collectAll(
+                List.of(
+                    store.create("/aborted/first", FIRST_VALUE).thenApply(String::valueOf),
+                    store
+                        .delete("/aborted/parent", 0)
+                        .handle((_, failure) -> StoreException.getCode(failure).name()),
+                    store.create("/aborted/last", FIRST_VALUE).thenApply(String::valueOf))),
+        List.of("true", "INVALID_ARGUMENT", "true"));
+
+    assertResult(store -> store.listChildren("/aborted"), List.of("first", "last", "parent"));
+  }
+
+  @Test
+  void completesConcurrentReadsThatExceedOneResponse() {
+    List<Integer> valueLengths = List.of(300_000, 1, 300_001, 2);
+    for (int length : valueLengths) {
+      assertResult(store -> store.create("/sizes/" + length, new byte[length]), true);
+    }
+
+    assertResult(
+        store ->
+            Futures.collectAll(
+                valueLengths.stream()
+                    .map(length -> store.read("/sizes/" + length))
+                    .map(read -> read.thenApply(record -> record.orElseThrow().value().length))
+                    .toList()),
+        valueLengths);
   }
 
   @Test

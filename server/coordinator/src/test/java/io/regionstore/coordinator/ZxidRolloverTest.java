@@ -19,7 +19,7 @@ class ZxidRolloverTest extends EnsembleFixture {
   /** ZooKeeper starts the counter of every epoch at this value. */
   private static final String INITIAL_ZXID_PROPERTY = "zookeeper.testingonly.initialZxid";
 
-  private static final int TRANSACTIONS_PER_EPOCH = 400;
+  private static final int TRANSACTIONS_PER_EPOCH = 25;
   private static final int WRITER_COUNT = 16;
   private static final int WRITES_PER_WRITER = 100;
 
@@ -47,8 +47,9 @@ class ZxidRolloverTest extends EnsembleFixture {
     }
 
     assertRecovered(paths.getLast());
+    // One transaction can have a write of every writer.
     assertThat(ZxidUtils.getEpochFromZxid(ensemble.getTree(0).getLastAppliedZxid()))
-        .isGreaterThan(WRITER_COUNT * WRITES_PER_WRITER / TRANSACTIONS_PER_EPOCH);
+        .isGreaterThan(WRITES_PER_WRITER / TRANSACTIONS_PER_EPOCH);
     ensemble.stopMembers(0, 1, 2);
     ensemble.startMembers(0, 1, 2);
     assertRecovered(paths.getLast());

@@ -165,8 +165,11 @@ final class Registration {
 
   /** Publishes the next disk epoch. Fails with {@code FENCED} if another process has this name. */
   CompletableFuture<Void> advanceDiskEpoch(Supplier<JournalCheckpoint> checkpoint) {
-    return readCurrentRecord(identity)
-        .thenCompose(stored -> checkNotHalted().thenApply(_ -> stored))
+    var currentRecord = readCurrentRecord(identity);
+    CompletableFuture<Void> haltCheck = checkNotHalted();
+    // A rollback is reported in preference to the halt that it causes.
+    return currentRecord
+        .thenCompose(stored -> haltCheck.thenApply(_ -> stored))
         .thenCompose(
             stored -> {
               if (stored.isEmpty()
