@@ -8,6 +8,7 @@ import io.regionstore.coordination.ProcessContext;
 import io.regionstore.coordination.WallClockService;
 import io.regionstore.coordination.ZooKeeperStore;
 import io.regionstore.fileservice.catalog.Catalog;
+import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.fileservice.wire.ReplicaLocation;
 import io.regionstore.launcher.ClusterBinding;
@@ -53,7 +54,7 @@ import org.HdrHistogram.Recorder;
  */
 final class LightServer implements AutoCloseable {
   static final int SHARD_COUNT = 4;
-  private static final int CONCURRENT_CATALOG_WRITES = 64;
+  private static final int CONCURRENT_CATALOG_WRITES = 512;
 
   /** No master assigns or revokes this id, so no file is swept before its commit. */
   private static final long FILE_CREATOR_ID = 1L << 40;
@@ -121,6 +122,7 @@ final class LightServer implements AutoCloseable {
             .addAllReplicas(
                 clusterProcesses.stream()
                     .filter(it -> it.role() == Role.FILE_SERVER)
+                    .limit(FileRecords.REPLICA_COUNT)
                     .map(
                         it ->
                             ReplicaLocation.newBuilder()
@@ -216,12 +218,29 @@ final class LightServer implements AutoCloseable {
         fileId -> retry(() -> catalog.createFile(fileId, sealedFile)));
   }
 
-  /** Creates and seals the record of a file. */
+  /** Makes the calls to the coordinators with which a writer creates and seals a file. */
   CompletableFuture<?> writeFile(long fileId) {
     return options.usesCatalog
         ? measureRetries(measurements.catalogWrites, () -> catalog.createFile(fileId, openFile))
             .thenCompose(_ -> retry(() -> catalog.updateOpenFile(fileId, _ -> createSealedFile())))
+            .thenCompose(_ -> retry(this::advanceCatalogVersions))
         : Futures.completedVoid();
+  }
+
+  private CompletableFuture<Void> advanceCatalogVersions() {
+    List<String> names = FileRecords.getServerNames(openFile);
+    return CompletableFuture.allOf(catalog.readServers(names), catalog.getHalts().checkNotHalted())
+        .thenCombine(catalog.getVersions().readVersions(names), (_, versions) -> versions)
+        .thenCompose(
+            versions ->
+                Futures.awaitAll(
+                    IntStream.range(0, names.size())
+                        .mapToObj(
+                            index ->
+                                catalog
+                                    .getVersions()
+                                    .incrementVersion(names.get(index), versions.get(index)))
+                        .toList()));
   }
 
   <T> CompletableFuture<T> measureRetries(

@@ -41,8 +41,8 @@ public final class Catalog {
   private static final String SERVERS_PATH = "/file-service/servers";
   private static final String FILES_PATH = "/file-service/files";
 
-  /** A listing of one bucket stays below ZooKeeper's 1 MB limit up to 12 million files. */
-  private static final int BUCKET_COUNT = 256;
+  /** A listing of one bucket takes 18 bytes per file. */
+  public static final int BUCKET_COUNT = 256;
 
   private final CoordinationStore store;
 
@@ -189,22 +189,31 @@ public final class Catalog {
     return store.delete(getFilePath(fileId), CoordinationStore.ANY_VERSION);
   }
 
-  public CompletableFuture<List<String>> listBuckets() {
-    return store.listChildren(FILES_PATH);
+  /** Returns the indexes of the buckets that have ever had a file. */
+  public CompletableFuture<List<Integer>> listBuckets() {
+    return store
+        .listChildren(FILES_PATH)
+        .thenApply(names -> names.stream().map(HexFormat::fromHexDigits).toList());
   }
 
-  public CompletableFuture<List<Long>> listFileIds(String bucket) {
+  /** Returns the ids in ascending order. */
+  public CompletableFuture<long[]> listFileIds(int bucketIndex) {
     return store
-        .listChildren(FILES_PATH + "/" + bucket)
-        .thenApply(names -> names.stream().map(name -> Long.valueOf(name, 16)).toList());
+        .listChildren(getBucketPath(bucketIndex))
+        .thenApply(
+            names -> names.stream().mapToLong(HexFormat::fromHexDigitsToLong).sorted().toArray());
+  }
+
+  public static int getBucketIndex(long fileId) {
+    return Math.floorMod(fileId, BUCKET_COUNT);
+  }
+
+  private static String getBucketPath(int bucketIndex) {
+    return FILES_PATH + "/" + HexFormat.of().toHexDigits(bucketIndex, 2);
   }
 
   private static String getFilePath(long fileId) {
-    return String.join(
-        "/",
-        FILES_PATH,
-        HexFormat.of().toHexDigits(Math.floorMod(fileId, BUCKET_COUNT), 2),
-        HexFormat.of().toHexDigits(fileId));
+    return getBucketPath(getBucketIndex(fileId)) + "/" + HexFormat.of().toHexDigits(fileId);
   }
 
   private <T> CompletableFuture<Optional<Versioned<T>>> readRecord(

@@ -265,7 +265,8 @@ public final class FileServiceClient implements FileService {
                 Futures.computeInBackground(
                     environment,
                     () ->
-                        files.entrySet().stream()
+                        files
+                            .streamFiles()
                             .map(entry -> summarizeFile(entry.getKey(), entry.getValue()))
                             .toList()));
   }

@@ -13,20 +13,26 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.runtime.TaskLimiter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records of sealed files that one client has read. A length never changes. A replica set may
@@ -36,8 +42,8 @@ import java.util.stream.Gatherers;
  * records, so that the size follows the number of files in use.
  */
 public final class SealedFileCache {
-  /** Concurrent reads share one quorum write, so a listing's duration falls with this number. */
-  private static final int MAX_CONCURRENT_BUCKETS = 64;
+  /** Their responses are one turn of the event loop, so this bounds the delay of other work. */
+  private static final int MAX_CONCURRENT_READS = 8;
 
   private static final int RECORDS_PER_READ = 128;
   private static final int MAX_RELOADED_RECORD_COUNT = 2048;
@@ -59,11 +65,13 @@ public final class SealedFileCache {
 
   private final TaskLimiter preloads = new TaskLimiter(1);
 
-  /** Lets other work run between buckets, whose listings arrive together. */
-  private final TaskLimiter cacheLookups;
-
   /** Locations would otherwise be most of a record's memory. */
   private final Map<ReplicaLocation, ReplicaLocation> internedLocations = new HashMap<>();
+
+  /**
+   * The sealed files of the last listing. Where {@link #sealedFiles} has one too, both are equal.
+   */
+  private FileTable listedFiles = new FileTable();
 
   private int capacity = MIN_CAPACITY;
 
@@ -73,17 +81,18 @@ public final class SealedFileCache {
   SealedFileCache(EventLoop loop, Catalog catalog) {
     this.loop = loop;
     this.catalog = catalog;
-    this.cacheLookups = new TaskLimiter(1, loop);
   }
 
   /** Returns the record, which may be open. Fails with {@code NOT_FOUND} if there is none. */
   public CompletableFuture<FileRecord> getFile(long fileId) {
-    FileRecord file = sealedFiles.get(fileId);
-    return file != null ? completedFuture(file) : reloadFile(fileId);
+    return findCachedFile(fileId)
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(() -> reloadFile(fileId));
   }
 
   Optional<FileRecord> findCachedFile(long fileId) {
-    return Optional.ofNullable(sealedFiles.get(fileId));
+    FileRecord file = sealedFiles.get(fileId);
+    return Optional.ofNullable(file != null ? file : listedFiles.findFile(fileId));
   }
 
   /** As {@link #getFile}, from the catalog. A cached record survives a failure to reach it. */
@@ -118,7 +127,8 @@ public final class SealedFileCache {
         : preloads.submit(
             () -> {
               capacity = Math.max(capacity, MIN_CAPACITY + sealedFiles.size() + fileIds.size());
-              return loadInto(new HashMap<>(), List.copyOf(fileIds));
+              return readInSequence(
+                  fileIds.stream().filter(id -> sealedFiles.get(id) == null).toList());
             });
   }
 
@@ -130,17 +140,30 @@ public final class SealedFileCache {
             .map(Map.Entry::getKey)
             .collect(Collectors.toCollection(ArrayList::new));
     Collections.shuffle(fileIds, random);
+    return readInSequence(fileIds.subList(0, Math.min(fileIds.size(), MAX_RELOADED_RECORD_COUNT)));
+  }
+
+  private CompletableFuture<Void> readInSequence(List<Long> fileIds) {
     return AsyncLoops.forEach(
         loop,
-        splitIntoReads(fileIds.subList(0, Math.min(fileIds.size(), MAX_RELOADED_RECORD_COUNT))),
+        splitIntoReads(fileIds),
         1,
-        batch -> reloadInto(new HashMap<>(), batch));
+        batch ->
+            readFiles(
+                batch,
+                (id, file) -> {
+                  if (file != null) {
+                    putFile(id, file);
+                  }
+                }));
   }
 
   /** Keeps {@code file} if it is sealed. */
   public void putFile(long fileId, FileRecord file) {
     if (file.hasSealedLength()) {
-      sealedFiles.put(fileId, internLocations(file));
+      FileRecord interned = internLocations(file);
+      listedFiles.replaceFile(fileId, interned);
+      sealedFiles.put(fileId, interned);
       while (sealedFiles.size() > capacity) {
         sealedFiles.pollFirstEntry();
       }
@@ -149,10 +172,12 @@ public final class SealedFileCache {
 
   public void removeFile(long fileId) {
     sealedFiles.remove(fileId);
+    listedFiles.replaceFile(fileId, null);
   }
 
   int getFileCount() {
-    return sealedFiles.size();
+    return listedFiles.getFileCount()
+        + (int) sealedFiles.keySet().stream().filter(id -> !listedFiles.containsFile(id)).count();
   }
 
   /**
@@ -161,13 +186,14 @@ public final class SealedFileCache {
    */
   void retainFiles(Set<Long> usedFileIds) {
     capacity = Math.max(capacity, MIN_CAPACITY + usedFileIds.size());
+    listedFiles = new FileTable();
     sealedFiles.keySet().removeIf(id -> unusedFileIds.contains(id) && !usedFileIds.contains(id));
     unusedFileIds = new HashSet<>(sealedFiles.keySet());
     usedFileIds.forEach(unusedFileIds::remove);
   }
 
   /** Returns every record in the catalog. Only new and open files cost a read. */
-  public CompletableFuture<Map<Long, FileRecord>> listFiles() {
+  public CompletableFuture<FileTable> listFiles() {
     return listings.submit(this::readListing);
   }
 
@@ -191,73 +217,92 @@ public final class SealedFileCache {
     return interned.build();
   }
 
-  private CompletableFuture<Map<Long, FileRecord>> readListing() {
-    Map<Long, FileRecord> files = LinkedHashMap.newLinkedHashMap(sealedFiles.size());
+  private CompletableFuture<FileTable> readListing() {
+    var files = new FileTable();
+    List<Long> earlierFileIds = List.copyOf(sealedFiles.keySet());
     return catalog
         .listBuckets()
-        .thenCompose(
-            buckets ->
-                AsyncLoops.forEach(
-                    loop,
-                    buckets,
-                    MAX_CONCURRENT_BUCKETS,
-                    bucket ->
-                        catalog
-                            .listFileIds(bucket)
-                            .thenCompose(fileIds -> loadInto(files, fileIds))))
+        .thenCompose(buckets -> listBuckets(files, buckets))
+        .thenCompose(missingIds -> readMissingFiles(files, missingIds))
         .thenApply(
             _ -> {
-              // The listing has used the record of every file that exists, so the others are first.
-              while (!sealedFiles.isEmpty()
-                  && !files.containsKey(sealedFiles.firstEntry().getKey())) {
-                sealedFiles.pollFirstEntry();
-              }
+              earlierFileIds.stream()
+                  .filter(id -> !files.containsFile(id))
+                  .forEach(this::removeFile);
               return files;
             });
   }
 
-  private CompletableFuture<Void> loadInto(Map<Long, FileRecord> files, List<Long> fileIds) {
-    return cacheLookups
-        .submit(() -> completedFuture(addCachedFiles(files, fileIds)))
-        .thenCompose(
-            uncachedIds ->
-                AsyncLoops.forEach(
-                    loop, splitIntoReads(uncachedIds), 1, batch -> reloadInto(files, batch)));
+  /** Gives {@code files} their ids and cached records. Returns the other ids of each bucket. */
+  private CompletableFuture<List<long[]>> listBuckets(FileTable files, List<Integer> buckets) {
+    // The coordinators bound each response, so a large catalog arrives in many turns.
+    return Futures.collectAll(
+        IntStream.range(0, Catalog.BUCKET_COUNT)
+            .mapToObj(
+                bucket ->
+                    (buckets.contains(bucket)
+                            ? catalog.listFileIds(bucket)
+                            : completedFuture(new long[0]))
+                        .thenApply(fileIds -> replaceBucket(files, bucket, fileIds)))
+            .toList());
   }
 
-  /** Returns those of {@code fileIds} that are not cached. */
-  private List<Long> addCachedFiles(Map<Long, FileRecord> files, List<Long> fileIds) {
-    var uncachedIds = new ArrayList<Long>();
-    for (long fileId : fileIds) {
+  private long[] replaceBucket(FileTable files, int bucket, long[] fileIds) {
+    for (long fileId : listedFiles.replaceBucket(bucket, fileIds, listedFiles)) {
       FileRecord file = sealedFiles.get(fileId);
-      if (file == null) {
-        uncachedIds.add(fileId);
-      } else {
-        files.put(fileId, file);
+      if (file != null) {
+        listedFiles.replaceFile(fileId, file);
       }
     }
-    return uncachedIds;
+    return files.replaceBucket(bucket, fileIds, listedFiles);
+  }
+
+  private CompletableFuture<Void> readMissingFiles(FileTable files, List<long[]> fileIdsByBucket) {
+    Iterator<List<Long>> batches =
+        fileIdsByBucket.stream()
+            .flatMapToLong(Arrays::stream)
+            .boxed()
+            .gather(Gatherers.windowFixed(RECORDS_PER_READ))
+            .iterator();
+    return Futures.awaitAll(
+        Stream.generate(
+                () ->
+                    AsyncLoops.repeatWhile(
+                        loop, batches::hasNext, () -> reloadInto(files, batches.next())))
+            .limit(MAX_CONCURRENT_READS)
+            .toList());
   }
 
   /**
-   * Replaces or removes the entries of {@code fileIds} in {@code files}, as the catalog has them.
+   * Replaces or removes the records of {@code fileIds} in {@code files}, as the catalog has them.
    */
-  public CompletableFuture<Void> reloadInto(Map<Long, FileRecord> files, List<Long> fileIds) {
+  public CompletableFuture<Void> reloadInto(FileTable files, List<Long> fileIds) {
+    return readFiles(
+        fileIds,
+        (fileId, stored) -> {
+          FileRecord file = stored;
+          if (file != null && file.hasSealedLength()) {
+            file = internLocations(file);
+            listedFiles.replaceFile(fileId, file);
+            sealedFiles.replace(fileId, file);
+          }
+          files.replaceFile(fileId, file);
+        });
+  }
+
+  /** Passes each record to {@code consumer}, or null after removing an absent one. */
+  private CompletableFuture<Void> readFiles(
+      List<Long> fileIds, BiConsumer<Long, @Nullable FileRecord> consumer) {
     return catalog
         .readFiles(fileIds)
         .thenAccept(
             records -> {
-              capacity = Math.max(capacity, MIN_CAPACITY + files.size());
               for (int index = 0; index < fileIds.size(); index++) {
-                long fileId = fileIds.get(index);
                 FileRecord file = records.get(index).orElse(null);
                 if (file == null) {
-                  files.remove(fileId);
-                  removeFile(fileId);
-                } else {
-                  putFile(fileId, file);
-                  files.put(fileId, sealedFiles.getOrDefault(fileId, file));
+                  removeFile(fileIds.get(index));
                 }
+                consumer.accept(fileIds.get(index), file);
               }
             });
   }

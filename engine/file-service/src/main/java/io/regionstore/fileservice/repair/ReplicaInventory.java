@@ -5,6 +5,7 @@ import io.regionstore.fileservice.FileHealthReport.UnavailableFile;
 import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.fileservice.catalog.ShardLayouts;
 import io.regionstore.fileservice.client.FileServiceClient;
+import io.regionstore.fileservice.client.FileTable;
 import io.regionstore.fileservice.client.RemoteServer;
 import io.regionstore.fileservice.client.SealedFileCache;
 import io.regionstore.fileservice.erasure.ShardIds;
@@ -56,7 +57,7 @@ final class ReplicaInventory {
    */
   record DegradedFile(long fileId, FileRecord file, int copyCount) {}
 
-  private final Map<Long, FileRecord> files;
+  private final FileTable files;
   private final Map<String, ServerInventory> inventories = new TreeMap<>();
   private final Set<String> failedDiskServerNames = new HashSet<>();
 
@@ -79,7 +80,7 @@ final class ReplicaInventory {
   /** The files to which {@link #suspectReplicas} can belong. */
   private final Set<Long> suspectOwnerIds = new HashSet<>();
 
-  private ReplicaInventory(Map<Long, FileRecord> files) {
+  private ReplicaInventory(FileTable files) {
     this.files = files;
   }
 
@@ -125,15 +126,14 @@ final class ReplicaInventory {
 
   private CompletableFuture<Void> reloadFiles(SealedFileCache cache, List<Long> fileIds) {
     var listedFiles = new HashMap<Long, FileRecord>();
-    fileIds.forEach(
-        id -> listedFiles.put(id, files.getOrDefault(id, FileRecord.getDefaultInstance())));
+    fileIds.forEach(id -> listedFiles.put(id, getFileOrDefault(id)));
     return cache
         .reloadInto(files, fileIds)
         .thenRun(() -> listedFiles.forEach(this::classifyChange));
   }
 
   private void classifyChange(long fileId, FileRecord listed) {
-    FileRecord reloaded = files.get(fileId);
+    FileRecord reloaded = files.findFile(fileId);
     if (!listed.hasSealedLength()) {
       newFileIds.add(fileId);
     } else if (reloaded != null
@@ -165,11 +165,11 @@ final class ReplicaInventory {
   }
 
   boolean containsFile(long fileId) {
-    return files.containsKey(fileId);
+    return files.containsFile(fileId);
   }
 
   int getFileCount() {
-    return files.size();
+    return files.getFileCount();
   }
 
   FileHealthReport createReport(OptionalDouble daysUntilFull) {
@@ -189,13 +189,17 @@ final class ReplicaInventory {
       }
     }
     return new FileHealthReport(
-        files.size(), underReplicatedCount, samples, unavailableFiles, measureUsage(daysUntilFull));
+        files.getFileCount(),
+        underReplicatedCount,
+        samples,
+        unavailableFiles,
+        measureUsage(daysUntilFull));
   }
 
   private FileHealthReport.Usage measureUsage(OptionalDouble daysUntilFull) {
     return new FileHealthReport.Usage(
-        (int) files.values().stream().filter(FileRecord::hasShards).count(),
-        files.entrySet().stream().mapToLong(it -> getLength(it.getKey(), it.getValue())).sum(),
+        (int) files.streamFiles().filter(it -> it.getValue().hasShards()).count(),
+        files.streamFiles().mapToLong(it -> getLength(it.getKey(), it.getValue())).sum(),
         inventories.values().stream().mapToLong(ServerInventory::sumDiskBytes).sum(),
         daysUntilFull);
   }
@@ -249,7 +253,8 @@ final class ReplicaInventory {
 
   /** Returns the sealed store files whose replica set is right. */
   Map<Long, FileRecord> findHealthyStoreFiles() {
-    return files.entrySet().stream()
+    return files
+        .streamFiles()
         .filter(
             entry -> !entry.getValue().getIsLogSegment() && entry.getValue().getSealedLength() > 0)
         .filter(entry -> !isNewerThanInventories(entry.getKey()))
@@ -259,12 +264,13 @@ final class ReplicaInventory {
 
   /** Returns the healthy files that match {@code isDue}, and whose shard ids no other file has. */
   Stream<Map.Entry<Long, FileRecord>> streamConvertibleFiles(Predicate<FileRecord> isDue) {
-    return files.entrySet().stream()
+    return files
+        .streamFiles()
         .filter(it -> isDue.test(it.getValue()) && !isNewerThanInventories(it.getKey()))
         .filter(it -> !needsRepair(it.getKey(), it.getValue()))
         .filter(
             it ->
-                ShardIds.listAliasIds(it.getKey()).stream().filter(files::containsKey).count()
+                ShardIds.listAliasIds(it.getKey()).stream().filter(files::containsFile).count()
                     == 1);
   }
 
@@ -305,11 +311,15 @@ final class ReplicaInventory {
   }
 
   boolean isErasureCoded(long fileId) {
-    return files.getOrDefault(fileId, FileRecord.getDefaultInstance()).hasShards();
+    return getFileOrDefault(fileId).hasShards();
+  }
+
+  private FileRecord getFileOrDefault(long fileId) {
+    return Objects.requireNonNullElse(files.findFile(fileId), FileRecord.getDefaultInstance());
   }
 
   private List<Long> findOwnerIds(UnlistedReplica replica) {
-    return ShardIds.listOwnerIds(replica.replicaId()).stream().filter(files::containsKey).toList();
+    return ShardIds.listOwnerIds(replica.replicaId()).stream().filter(files::containsFile).toList();
   }
 
   ShardHealth assessShards(long fileId, FileRecord file) {
@@ -323,7 +333,7 @@ final class ReplicaInventory {
   }
 
   private boolean hasRedundantCopies(long fileId) {
-    FileRecord file = files.get(fileId);
+    FileRecord file = files.findFile(fileId);
     if (file != null && file.hasShards()) {
       return assessShards(fileId, file).areAllIntact();
     }
@@ -347,7 +357,7 @@ final class ReplicaInventory {
   }
 
   private boolean isListed(long fileId, UnlistedReplica replica) {
-    FileRecord file = files.get(fileId);
+    FileRecord file = files.findFile(fileId);
     return file != null
         && ShardLayouts.isListed(fileId, file, replica.replicaId(), replica.serverName());
   }
@@ -468,9 +478,8 @@ final class ReplicaInventory {
   /** Finds the suspects, and returns those whose cached record the inventories do not confirm. */
   private Set<Long> compareAllFiles() {
     var listedIndexesByName = new HashMap<String, BitSet>();
-    // In id order, the searches of the inventories hit the processor's cache.
-    files.entrySet().stream()
-        .sorted(Map.Entry.comparingByKey())
+    files
+        .streamFiles()
         .forEach(
             entry -> {
               long fileId = entry.getKey();
@@ -479,7 +488,7 @@ final class ReplicaInventory {
                   .forEach(it -> markListed(listedIndexesByName, it.getServerName(), fileId));
               ShardLayouts.listShards(fileId, file)
                   .forEach(it -> markListed(listedIndexesByName, it.serverName(), it.shardId()));
-              if (file.getSealedLength() == 0 || needsRepair(fileId, file)) {
+              if (!file.hasSealedLength() || needsRepair(fileId, file)) {
                 suspectFileIds.add(fileId);
               }
             });
@@ -520,7 +529,7 @@ final class ReplicaInventory {
 
   private List<Map.Entry<Long, FileRecord>> listSuspectFiles() {
     return suspectFileIds.stream()
-        .flatMap(id -> Stream.ofNullable(files.get(id)).map(file -> Map.entry(id, file)))
+        .flatMap(id -> Stream.ofNullable(files.findFile(id)).map(file -> Map.entry(id, file)))
         .toList();
   }
 

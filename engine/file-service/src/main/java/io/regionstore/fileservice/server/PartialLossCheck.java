@@ -15,6 +15,7 @@ import io.regionstore.fileservice.wire.ServerRecord;
 import io.regionstore.runtime.AsyncLoops;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -104,14 +105,14 @@ final class PartialLossCheck {
                     : Futures.completedVoid());
   }
 
-  private CompletableFuture<Void> checkBucket(String bucket) {
+  private CompletableFuture<Void> checkBucket(int bucket) {
     return catalog
         .listFileIds(bucket)
         .thenCompose(
             fileIds ->
                 AsyncLoops.forEach(
                     context.environment().getEventLoop(),
-                    SealedFileCache.splitIntoReads(fileIds),
+                    SealedFileCache.splitIntoReads(Arrays.stream(fileIds).boxed().toList()),
                     1,
                     this::checkFiles));
   }

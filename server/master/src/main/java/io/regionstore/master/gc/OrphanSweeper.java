@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 
 /**
  * Writes garbage rows for the files and logs that revoked incarnations or ended restores created
@@ -122,7 +122,10 @@ public final class OrphanSweeper {
     var candidates = new ArrayList<FileSummary>();
     return AsyncLoops.forEach(
             term.getLoop(),
-            files.stream().gather(Gatherers.windowFixed(FILES_PER_TURN)).toList(),
+            IntStream.iterate(0, start -> start < files.size(), start -> start + FILES_PER_TURN)
+                .mapToObj(
+                    start -> files.subList(start, Math.min(files.size(), start + FILES_PER_TURN)))
+                .toList(),
             1,
             batch -> {
               batch.stream().filter(this::isUnreferenced).forEach(candidates::add);
