@@ -55,6 +55,19 @@ public final class FakeCluster {
     return simulation.startProcess(name, new Address(name, 1), new Settings(Map.of()));
   }
 
+  /** Replaces the servers, which have been killed, by new processes with the same regions. */
+  void restartServers() {
+    for (int index = 0; index < servers.size(); index++) {
+      var successor = new FakeServer(this, startProcess("server" + index));
+      FakeServer predecessor = servers.set(index, successor);
+      regions.replaceAll(
+          region ->
+              region.owner.equals(predecessor)
+                  ? new Region(region.range, region.epoch + 1, successor)
+                  : region);
+    }
+  }
+
   long getUptimeMicros() {
     return START_TIME_MICROS + simulation.getNowNanos() / 1000;
   }

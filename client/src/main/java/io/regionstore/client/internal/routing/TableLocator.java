@@ -49,6 +49,11 @@ public final class TableLocator {
   /** How long responses must stay older than the cache before the master is asked. */
   private static final long ROLLBACK_CHECK_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** Routing a longer queue after each failed lookup would saturate the loop during an outage. */
+  private static final int MAX_QUEUE_LENGTH_PER_FAILURE = 1024;
+
+  private static final long QUEUE_SCAN_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+
   private final class Lookup {
     private final LocationCache.Interval interval;
     private final LocateRequest request;
@@ -98,6 +103,7 @@ public final class TableLocator {
   private OptionalLong backoffStartNanos = OptionalLong.empty();
 
   private long lastLookupEndNanos;
+  private OptionalLong lastQueueScanNanos = OptionalLong.empty();
 
   /** When a response was first older than the cache, since the last change or rollback check. */
   private OptionalLong olderSinceNanos = OptionalLong.empty();
@@ -327,9 +333,12 @@ public final class TableLocator {
   private void handleFailure(List<Operation> waiters, Throwable failure, long sentNanos) {
     ErrorCode code = StoreException.getCode(failure);
     String cause = Failures.getMessage(failure);
-    waiters.addAll(queuedOperations);
-    queuedOperations.clear();
     boolean isDefinite = !Failures.isRetryable(failure);
+    if (isDefinite || !context.directory.hasReachedCluster() || isQueueScanDue()) {
+      lastQueueScanNanos = OptionalLong.of(context.loop.getMonotonicNanos());
+      waiters.addAll(queuedOperations);
+      queuedOperations.clear();
+    }
     for (Operation operation : waiters) {
       // A table may have been created between the lookup and the start of a later waiter.
       if (!context.directory.hasReachedCluster()
@@ -340,5 +349,14 @@ public final class TableLocator {
         router.route(operation);
       }
     }
+    routeWaiters(List.of());
+  }
+
+  /** A scan tells queued operations the cause, and ends those that are cancelled or shed. */
+  private boolean isQueueScanDue() {
+    return queuedOperations.size() < MAX_QUEUE_LENGTH_PER_FAILURE
+        || lastQueueScanNanos.isEmpty()
+        || context.timing.getElapsedNanos(lastQueueScanNanos.getAsLong())
+            >= QUEUE_SCAN_INTERVAL_NANOS;
   }
 }
