@@ -30,8 +30,8 @@ public final class LocalCluster {
   private static final String DEFINITION_FILE_NAME = "cluster.properties";
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(30);
 
-  /** Bounds the wait for a dead process's id to disappear, which an unreaped one's never does. */
-  private static final Duration REAP_TIMEOUT = Duration.ofSeconds(2);
+  /** Bounds the wait for the last threads of a process that has lost its command line. */
+  private static final Duration THREAD_EXIT_TIMEOUT = Duration.ofSeconds(2);
 
   private final Path directory;
   private final Map<ProcessDefinition, LocalProcess> processes = new ConcurrentHashMap<>();
@@ -273,8 +273,19 @@ public final class LocalCluster {
                   handles.stream().filter(ProcessHandle::isAlive).toList(),
                   KILL_TIMEOUT.toSeconds()));
     }
-    Polling.waitUntil(REAP_TIMEOUT, () -> handles.stream().noneMatch(ProcessHandle::isAlive));
+    Polling.waitUntil(
+        THREAD_EXIT_TIMEOUT, () -> handles.stream().allMatch(LocalCluster::hasExited));
     return handles.size();
+  }
+
+  /** A container's init process can take seconds to reap a zombie, or never do so. */
+  static boolean hasExited(ProcessHandle handle) {
+    try {
+      String status = Files.readString(Path.of("/proc/" + handle.pid(), "status"));
+      return status.contains("\nState:\tZ") && status.contains("\nThreads:\t1\n");
+    } catch (IOException isReapedOrNotLinux) {
+      return !handle.isAlive();
+    }
   }
 
   /** Waits for the directory's lock, which closing the result releases. */

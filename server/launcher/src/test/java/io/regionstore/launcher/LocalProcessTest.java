@@ -21,6 +21,21 @@ class LocalProcessTest {
   private static final String ZOMBIE_SCRIPT =
       "until grep -q sleep /proc/$$/comm; do sleep 0.1; done & echo $!; exec sleep 600";
 
+  @Test
+  void countsUnreapedProcessAsExited() throws IOException {
+    Process parent = new ProcessBuilder("sh", "-c", ZOMBIE_SCRIPT).start();
+    try {
+      String pid = parent.inputReader(StandardCharsets.UTF_8).readLine();
+      ProcessHandle zombie = ProcessHandle.of(Long.parseLong(pid)).orElseThrow();
+
+      assertThat(Polling.waitUntil(TIMEOUT, () -> LocalCluster.hasExited(zombie))).isTrue();
+      assertThat(zombie.isAlive()).isTrue();
+      assertThat(LocalCluster.hasExited(parent.toHandle())).isFalse();
+    } finally {
+      parent.destroyForcibly();
+    }
+  }
+
   /** A zombie, like a process with remaining threads, has an id and no command line. */
   @Test
   void waitsForPortOfExitingProcess(@TempDir Path directory) throws IOException {
