@@ -24,7 +24,7 @@ public final class MemoryFileAccess implements FileAccess {
 
   BooleanSupplier shouldFail = () -> false;
   public int readCount;
-  long readBytes;
+  public long readBytes;
   public int maxConcurrentReadCount;
 
   private final Executor completionExecutor;

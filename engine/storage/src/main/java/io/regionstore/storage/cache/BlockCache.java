@@ -1,12 +1,13 @@
 package io.regionstore.storage.cache;
 
-import io.regionstore.runtime.ArrayScope;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.MetricSink;
 import io.regionstore.storage.MemoryBudget;
 import io.regionstore.storage.file.BlockCodec;
 import io.regionstore.storage.file.BlockHandle;
 import io.regionstore.storage.file.SortedBlock;
+import io.regionstore.storage.read.AccessPattern;
+import io.regionstore.storage.read.RequestContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,13 +105,11 @@ public final class BlockCache {
   }
 
   /**
-   * Decodes a block of the compressed tier, or returns null. A data block is valid as long as
-   * {@code arrays}.
-   *
-   * @param isProjected whether the request reads only some columns
+   * Decodes a block of the compressed tier, or returns null. A data block is valid as long as the
+   * arrays of {@code context}.
    */
   @Nullable Cacheable decodeCompressedBlock(
-      BlockId id, boolean countsAsUse, boolean isProjected, ArrayScope arrays) {
+      BlockId id, boolean countsAsUse, RequestContext context) {
     CompressedBlockCache.Hit hit =
         compressedBlocks.findBlock(id.fileId(), id.offset(), countsAsUse);
     if (hit == null) {
@@ -120,12 +119,14 @@ public final class BlockCache {
     byte kind = BlockCodec.getKind(hit.array(), hit.offset());
     Cacheable block =
         kind == BlockCodec.DATA_KIND
-            ? BlockCodec.decodeDataBlock(hit.array(), hit.offset(), id.fileId(), arrays)
+            ? BlockCodec.decodeDataBlock(
+                hit.array(), hit.offset(), id.fileId(), context.getArrayScope())
             : BlockCodec.decodeBlock(hit.array(), hit.offset(), id.fileId());
     if (block instanceof SortedBlock rows && rows.isColumnar()) {
       int interval =
           decodedBlocks.hasFreeSpace(block) ? ADMISSION_USE_COUNT : COLUMNAR_ADMISSION_INTERVAL;
-      if (countsAsUse ? hit.useCount() % interval != 0 : isProjected) {
+      if (context.getAccessPattern() == AccessPattern.NUMBERS
+          || (countsAsUse ? hit.useCount() % interval != 0 : context.getProjection() != null)) {
         return block;
       }
     }

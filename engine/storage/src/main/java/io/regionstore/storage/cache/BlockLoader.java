@@ -12,8 +12,10 @@ import io.regionstore.storage.file.ExternalValue;
 import io.regionstore.storage.file.FileSummary;
 import io.regionstore.storage.file.PartitionGroups;
 import io.regionstore.storage.file.SortedBlock;
+import io.regionstore.storage.read.AccessPattern;
 import io.regionstore.storage.read.RequestContext;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -158,7 +160,30 @@ public final class BlockLoader {
   /** Looks up a data block without starting a load. */
   public @Nullable SortedBlock findDataBlock(
       long fileId, BlockHandle handle, boolean countsAsUse, RequestContext context) {
-    return (SortedBlock) findInMemory(fileId, handle.offset(), countsAsUse, context);
+    var block = (SortedBlock) findInMemory(fileId, handle.offset(), countsAsUse, context);
+    if (block != null
+        && block.isDecodedFromColumns()
+        && context.getAccessPattern() == AccessPattern.NUMBERS) {
+      Cacheable columnarBlock =
+          cache.decodeCompressedBlock(new BlockId(fileId, handle.offset()), countsAsUse, context);
+      return columnarBlock == null ? block : (SortedBlock) columnarBlock;
+    }
+    return block;
+  }
+
+  /** Looks up a row that {@link #addLastRow} has cached. */
+  public @Nullable LastRow findLastRow(long fileId, long fileStartOffset, byte[] endKey) {
+    long offset = LastRow.computeCacheOffset(fileStartOffset, endKey);
+    return cache.findDecodedBlock(fileId, offset, /* countsAsUse= */ true) instanceof LastRow row
+            && row.fileStartOffset() == fileStartOffset
+            && Arrays.equals(row.endKey(), endKey)
+        ? row
+        : null;
+  }
+
+  public void addLastRow(long fileId, LastRow row) {
+    cache.addDecodedBlock(
+        new BlockId(fileId, LastRow.computeCacheOffset(row.fileStartOffset(), row.endKey())), row);
   }
 
   /**
@@ -233,9 +258,7 @@ public final class BlockLoader {
     if (retainedBlock != null) {
       return retainedBlock;
     }
-    Cacheable block =
-        cache.decodeCompressedBlock(
-            id, countsAsUse, context.getProjection() != null, context.getArrayScope());
+    Cacheable block = cache.decodeCompressedBlock(id, countsAsUse, context);
     if (block != null) {
       context.getBlocks().offerDecodedBlock(id, block);
     }

@@ -1,8 +1,11 @@
 package io.regionstore.storage.columnar;
 
+import static java.util.Objects.requireNonNull;
+
 import io.regionstore.protocol.MutationCursor;
 import io.regionstore.protocol.PackedMutations;
 import io.regionstore.storage.row.Bytes;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,8 @@ final class ColumnDecoder extends LiteralNode {
   private final LengthPrefix valueLength = new LengthPrefix();
   private long[] selectedOffsets = NO_OFFSETS;
   private @Nullable ValueBatch batch;
+  private boolean hasOnlyWords;
+  private int nextValueIndex;
   private boolean isIncluded;
   private boolean includesValues;
 
@@ -48,15 +53,50 @@ final class ColumnDecoder extends LiteralNode {
         && copyLiteral(0)[0] == PackedMutations.RETENTION_VERSION_TAG;
   }
 
+  boolean isCell() {
+    return timestampOffsets != null;
+  }
+
+  /** Returns a cell that has only the family and the qualifier. It requires {@link #isCell}. */
+  MutationCursor createEmptyCell() {
+    var cell = new MutationCursor();
+    byte[] emptyCell = copyLiteral(Long.BYTES + 1);
+    cell.reset(emptyCell, 0, emptyCell.length);
+    cell.advance();
+    return cell;
+  }
+
+  long[] decodeTimestampOffsets() {
+    return requireNonNull(timestampOffsets).decodeRange(0, getVisitCount());
+  }
+
+  /** Returns the number of each visit, or null if the values must be parsed. */
+  @Nullable DecimalColumn decodeNumbers(NumberSyntax<?> syntax) {
+    BitSet tokenIndexes = NumberLocator.findNumberTokens(tokens, syntax);
+    if (tokenIndexes == null) {
+      return null;
+    }
+    // No value has two numbers, so a token with as many visits as there are values is in each.
+    int firstIndex = tokenIndexes.nextSetBit(0);
+    if (firstIndex >= 0 && tokens[firstIndex].getVisitCount() == getVisitCount()) {
+      return tokens[firstIndex].decodeDecimals();
+    }
+    DecimalColumn numbers = DecimalColumn.createEmpty(getVisitCount());
+    if (firstIndex >= 0) {
+      int[][] valueIndexes = tracePaths(tokens);
+      tokenIndexes.stream()
+          .forEach(
+              index -> numbers.copyNumbers(tokens[index].decodeDecimals(), valueIndexes[index]));
+    }
+    return numbers;
+  }
+
   /** Decodes the integers of the visits that {@link #selectPaths} has selected. */
   void loadSelectedMutations(@Nullable Projection projection) {
     isIncluded = getStartVisit() < getEndVisit();
     includesValues = true;
     if (isIncluded && timestampOffsets != null && projection != null) {
-      var cell = new MutationCursor();
-      byte[] emptyCell = copyLiteral(Long.BYTES + 1);
-      cell.reset(emptyCell, 0, emptyCell.length);
-      isIncluded = cell.advance() && projection.columnFilter().test(cell);
+      isIncluded = projection.columnFilter().test(createEmptyCell());
       includesValues = projection.needsValues();
     }
     if (isIncluded && timestampOffsets != null) {
@@ -73,6 +113,11 @@ final class ColumnDecoder extends LiteralNode {
     for (TokenDecoder token : tokens) {
       token.loadSelectedFields();
     }
+    hasOnlyWords = tokens[0].isSequential();
+    for (int index = 1; index < tokens.length && hasOnlyWords; index++) {
+      hasOnlyWords = tokens[index].isBareWord();
+    }
+    nextValueIndex = 0;
     batch = ValueBatch.createIfFaster(tokens, endIndex - startIndex);
   }
 
@@ -101,6 +146,13 @@ final class ColumnDecoder extends LiteralNode {
       return batch.copyNextValue(target, offset);
     }
     int position = offset;
+    if (hasOnlyWords) {
+      for (int index = 1; index < tokens.length; index++) {
+        position = tokens[index].writeWord(target, position, nextValueIndex);
+      }
+      nextValueIndex++;
+      return position;
+    }
     for (int index = tokens[0].takeSuccessor(); index != 0; ) {
       TokenDecoder token = tokens[index];
       position = token.writeToken(target, position, token.getSelectedIndex());

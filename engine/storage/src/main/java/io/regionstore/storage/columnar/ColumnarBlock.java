@@ -2,7 +2,9 @@ package io.regionstore.storage.columnar;
 
 import io.regionstore.runtime.ArrayScope;
 import io.regionstore.storage.row.Slice;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.DataFormatException;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +32,15 @@ public final class ColumnarBlock {
   private final int maxEntryLength;
   private final IntegerSequence rowTimestamps;
   private final ColumnDecoder[] columns;
+
+  /** Non-null while only the column of the keys has been parsed. */
+  private @Nullable BlockInput remainingInput;
+
   private final LengthPrefix deltaLength = new LengthPrefix();
 
   /**
-   * Parses the directory. The block is valid as long as {@code arrays}, and does not refer to
-   * {@code payload}.
+   * Parses the directory up to the keys. The block is valid as long as {@code arrays}, and does not
+   * refer to {@code payload}.
    *
    * @param contentLength the length of all decoded rows
    */
@@ -47,11 +53,51 @@ public final class ColumnarBlock {
     maxEntryLength = input.readBounded(contentLength);
     rowTimestamps = IntegerSequence.readSequence(input, rowCount);
     columns = new ColumnDecoder[input.readLength()];
-    for (int index = 0; index < columns.length; index++) {
-      columns[index] =
-          new ColumnDecoder(
-              input, index + 1 < columns.length ? index + 1 : 0, rowCount, contentLength);
+    parseColumn(input, 0);
+    remainingInput = input;
+  }
+
+  private void parseColumn(BlockInput input, int index) {
+    columns[index] =
+        new ColumnDecoder(
+            input, index + 1 < columns.length ? index + 1 : 0, rowCount, contentLength);
+  }
+
+  private void parseValueColumns() {
+    BlockInput input = remainingInput;
+    remainingInput = null;
+    for (int index = 1; input != null && index < columns.length; index++) {
+      parseColumn(input, index);
     }
+  }
+
+  public int getContentLength() {
+    return contentLength;
+  }
+
+  /** Returns null if a row has a mutation that is no cell, or two versions of a column. */
+  public @Nullable List<CellColumn> listCellColumns() {
+    parseValueColumns();
+    boolean isChain = columns[0].isSequential();
+    for (int index = 1; index < columns.length; index++) {
+      if (!columns[index].isCell()) {
+        return null;
+      }
+      isChain &= columns[index].isSequential();
+    }
+    int[][] rowIndexes = isChain ? null : PathNode.tracePaths(columns);
+    long[] timestamps = rowTimestamps.decodeRange(0, rowCount);
+    var cellColumns = new ArrayList<CellColumn>(columns.length);
+    for (int index = 1; index < columns.length; index++) {
+      int[] cellRows = rowIndexes == null ? null : rowIndexes[index];
+      for (int visit = 1; cellRows != null && visit < cellRows.length; visit++) {
+        if (cellRows[visit] == cellRows[visit - 1]) {
+          return null;
+        }
+      }
+      cellColumns.add(new CellColumn(columns[index], timestamps, cellRows));
+    }
+    return cellColumns;
   }
 
   public int getRowCount() {
@@ -90,6 +136,7 @@ public final class ColumnarBlock {
    */
   public int[] decodeRows(
       int startIndex, int endIndex, @Nullable Projection projection, byte[] target) {
+    parseValueColumns();
     // A retention version states the length of the mutations after it, so none may be omitted.
     boolean isProjected =
         projection != null && Arrays.stream(columns).noneMatch(ColumnDecoder::isRetentionVersion);

@@ -149,11 +149,34 @@ final class DecimalField {
     }
   }
 
+  /** Returns the lowest magnitude that is printed without a redundant leading zero. */
+  static long getMinUnpaddedMagnitude(int format, int parameter) {
+    int integerDigits = getIntegerDigits(format);
+    return integerDigits <= 1 ? 0 : POWERS_OF_TEN[integerDigits - 1 + getScale(format, parameter)];
+  }
+
+  /** Converts {@code numbers} in place to the scales with which they are printed. */
+  static DecimalColumn convertFields(long[] numbers, long[] formats, int parameter) {
+    byte[] scales = new byte[numbers.length];
+    for (int index = 0; index < numbers.length; index++) {
+      int scale = getScale((int) formats[index], parameter);
+      for (; scale > getFractionDigits(formats[index]) && numbers[index] % 10 == 0; scale--) {
+        numbers[index] /= 10;
+      }
+      scales[index] = (byte) scale;
+    }
+    return new DecimalColumn(numbers, scales);
+  }
+
+  private static int getScale(int format, int parameter) {
+    return parameter == VARIABLE_SCALE ? getFractionDigits(format) : parameter;
+  }
+
   /** Prints a number, and returns its end offset. It may overwrite 8 further bytes. */
   static int printField(byte[] target, int offset, long number, int format, int parameter) {
     target[offset] = '-';
     int position = offset + ((int) (number >>> (Long.SIZE - 1)) | format >>> (2 * COUNT_BITS));
-    int scale = parameter == VARIABLE_SCALE ? getFractionDigits(format) : parameter;
+    int scale = getScale(format, parameter);
     long magnitude = Math.abs(number);
     int minDigitCount = getIntegerDigits(format) + scale;
     if (magnitude >= WORD_LIMIT || minDigitCount > Long.BYTES) {

@@ -1,6 +1,7 @@
 package io.regionstore.storage.columnar;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An encoded sequence of 64-bit integers, whose count the reader knows. Arithmetic wraps around.
@@ -33,6 +34,20 @@ sealed interface IntegerSequence {
   /** Returns the values with indexes in [startIndex, endIndex), in a new array. */
   long[] decodeRange(int startIndex, int endIndex);
 
+  /** Returns the sum of the first {@code count} values. */
+  default long sumValues(int count) {
+    long sum = 0;
+    for (long value : decodeRange(0, count)) {
+      sum += value;
+    }
+    return sum;
+  }
+
+  /** Returns a lower bound on the values that needs no decoding. */
+  default long getLowerBound() {
+    return Long.MIN_VALUE;
+  }
+
   static IntegerSequence readSequence(BlockInput input, int count) {
     return readSequence(input, count, 0);
   }
@@ -63,6 +78,16 @@ sealed interface IntegerSequence {
       Arrays.fill(values, value);
       return values;
     }
+
+    @Override
+    public long sumValues(int count) {
+      return count * value;
+    }
+
+    @Override
+    public long getLowerBound() {
+      return value;
+    }
   }
 
   final class Packed implements IntegerSequence {
@@ -87,6 +112,21 @@ sealed interface IntegerSequence {
       }
       return values;
     }
+
+    @Override
+    public long sumValues(int count) {
+      long sum = count * minimum;
+      for (int index = 0; index < count; index++) {
+        sum += Bits.readField(array, bitOffset + index * width, width);
+      }
+      return sum;
+    }
+
+    /** Values of 64 bits wrap around. */
+    @Override
+    public long getLowerBound() {
+      return width < Long.SIZE ? minimum : Long.MIN_VALUE;
+    }
   }
 
   final class Golomb implements IntegerSequence {
@@ -95,29 +135,59 @@ sealed interface IntegerSequence {
     private final int order;
     private final int bitOffset;
 
+    // Where the last call ended, so that the next need not start at the first code.
+    private int nextIndex;
+    private int nextPosition;
+
     Golomb(BlockInput input) {
       array = input.getArray();
       center = input.readSigned();
       order = input.readBounded(Bits.MIN_LOADED_BITS);
       bitOffset = input.skipStream(input.readLength());
+      nextPosition = bitOffset;
     }
 
     @Override
     public long[] decodeRange(int startIndex, int endIndex) {
       long[] values = new long[endIndex - startIndex];
-      int position = bitOffset;
-      for (int index = -startIndex; index < values.length; index++) {
-        int zeroCount = Long.numberOfTrailingZeros(Bits.loadBits(array, position));
+      if (startIndex != nextIndex) {
+        var _ = sumValues(startIndex);
+      }
+      var _ = readCodes(values.length, values);
+      return values;
+    }
+
+    @Override
+    public long sumValues(int count) {
+      nextIndex = 0;
+      nextPosition = bitOffset;
+      return readCodes(count, null);
+    }
+
+    /** Returns the sum of the next {@code count} values, and stores them in {@code values}. */
+    private long readCodes(int count, long @Nullable [] values) {
+      int position = nextPosition;
+      long sum = 0;
+      for (int index = 0; index < count; index++) {
+        long bits = Bits.loadBits(array, position);
+        int zeroCount = Long.numberOfTrailingZeros(bits);
         int highestBit = -zeroCount >>> (Integer.SIZE - 1);
         int width = order + zeroCount - highestBit;
-        position += zeroCount + 1;
-        if (index >= 0) {
-          long number = Bits.readField(array, position, width) | (long) highestBit << width;
-          values[index] = center + Bits.decodeZigzag(number);
+        int codeBits = zeroCount + 1 + width;
+        long field =
+            codeBits <= Bits.MIN_LOADED_BITS
+                ? (bits >>> (zeroCount + 1)) & ((1L << width) - 1)
+                : Bits.readField(array, position + zeroCount + 1, width);
+        long value = center + Bits.decodeZigzag(field | (long) highestBit << width);
+        sum += value;
+        if (values != null) {
+          values[index] = value;
         }
-        position += width;
+        position += codeBits;
       }
-      return values;
+      nextIndex += count;
+      nextPosition = position;
+      return sum;
     }
   }
 
@@ -130,6 +200,16 @@ sealed interface IntegerSequence {
       }
       return values;
     }
+
+    @Override
+    public long sumValues(int count) {
+      return count * minimum + factor * quotients.sumValues(count);
+    }
+
+    @Override
+    public long getLowerBound() {
+      return minimum;
+    }
   }
 
   record Delta(long first, IntegerSequence differences) implements IntegerSequence {
@@ -139,14 +219,12 @@ sealed interface IntegerSequence {
       if (values.length == 0) {
         return values;
       }
-      long[] steps = differences.decodeRange(0, endIndex - 1);
-      long value = first;
-      for (int index = 0; index < startIndex; index++) {
-        value += steps[index];
-      }
+      long value = first + differences.sumValues(startIndex);
       values[0] = value;
+      long[] steps =
+          values.length == 1 ? values : differences.decodeRange(startIndex, endIndex - 1);
       for (int index = 1; index < values.length; index++) {
-        value += steps[startIndex + index - 1];
+        value += steps[index - 1];
         values[index] = value;
       }
       return values;
@@ -169,14 +247,25 @@ sealed interface IntegerSequence {
         index += (int) lengths[endRun++];
       }
       long[] selectedValues = runValues.decodeRange(startRun, endRun);
-      int index = 0;
-      for (int run = startRun; run < endRun; run++) {
+      // The steps are summed afterwards, because a loop over each run would be mispredicted.
+      long previousValue = 0;
+      for (int run = startRun; run < endRun && values.length > 0; run++) {
+        values[Math.max(0, runStartIndex - startIndex)] =
+            selectedValues[run - startRun] - previousValue;
+        previousValue = selectedValues[run - startRun];
         runStartIndex += (int) lengths[run];
-        for (int limit = Math.min(runStartIndex, endIndex) - startIndex; index < limit; index++) {
-          values[index] = selectedValues[run - startRun];
-        }
+      }
+      long value = 0;
+      for (int index = 0; index < values.length; index++) {
+        value += values[index];
+        values[index] = value;
       }
       return values;
+    }
+
+    @Override
+    public long getLowerBound() {
+      return runValues.getLowerBound();
     }
   }
 

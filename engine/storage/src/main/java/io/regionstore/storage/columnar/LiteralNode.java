@@ -25,6 +25,10 @@ class LiteralNode extends PathNode {
     return array;
   }
 
+  final int getLiteralOffset() {
+    return literalOffset;
+  }
+
   final int getLiteralLength() {
     return literalLength;
   }

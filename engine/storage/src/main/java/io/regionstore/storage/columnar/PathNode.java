@@ -14,10 +14,24 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 class PathNode {
+  private static final long[] NO_CHOICES = {};
+
+  /** The width of a counter of visits, of which a word holds several. */
+  private static final int COUNTER_BITS = 16;
+
+  private static final int COUNTER_MASK = (1 << COUNTER_BITS) - 1;
+
   private final int visitCount;
   private final boolean isSequential;
   private final int onlySuccessor;
-  private final long @Nullable [] successors;
+
+  /** Null unless there are several. */
+  private final int @Nullable [] successors;
+
+  private final @Nullable IntegerSequence choices;
+
+  /** For each visit, an index into {@link #successors}. Empty until a path needs it. */
+  private long[] decodedChoices = NO_CHOICES;
 
   // The visits by the selected paths.
   private int startVisit;
@@ -31,7 +45,8 @@ class PathNode {
     isSequential = successorCount == 0;
     visitCount = isSequential ? pathCount : input.readBounded(maxVisitCount);
     onlySuccessor = successorCount == 1 ? input.readLength() : nextIndex;
-    successors = successorCount > 1 ? readSuccessors(input, successorCount, visitCount) : null;
+    successors = successorCount > 1 ? readSuccessors(input, successorCount) : null;
+    choices = successorCount > 1 ? IntegerSequence.readSequence(input, visitCount) : null;
   }
 
   /**
@@ -54,6 +69,32 @@ class PathNode {
     if (!isChain) {
       advancePaths(nodes, endIndex - startIndex);
     }
+  }
+
+  /** Returns, for each node, the index of the path of each of its visits. */
+  static int[][] tracePaths(PathNode[] nodes) {
+    int[][] pathIndexes = new int[nodes.length][];
+    for (int index = 0; index < nodes.length; index++) {
+      pathIndexes[index] = new int[nodes[index].visitCount];
+      nodes[index].currentVisit = 0;
+      nodes[index].decodeChoices();
+    }
+    for (int pathIndex = 0; pathIndex < nodes[0].visitCount; pathIndex++) {
+      int index = 0;
+      do {
+        pathIndexes[index][nodes[index].currentVisit] = pathIndex;
+        index = nodes[index].takeSuccessor();
+      } while (index != 0);
+    }
+    return pathIndexes;
+  }
+
+  final int getSuccessorCount() {
+    return successors == null ? 1 : successors.length;
+  }
+
+  final int getSuccessor(int choice) {
+    return successors == null ? onlySuccessor : successors[choice];
   }
 
   /** Returns whether every path visits this node once, and continues at the next. */
@@ -81,7 +122,7 @@ class PathNode {
   /** Ends the current visit, and returns the index of the next node. */
   final int takeSuccessor() {
     int visit = currentVisit++;
-    return successors == null ? onlySuccessor : (int) successors[visit];
+    return successors == null ? onlySuccessor : successors[(int) decodedChoices[visit]];
   }
 
   /**
@@ -109,19 +150,34 @@ class PathNode {
       nodes[onlySuccessor].pendingPathCount += pathCount;
       return;
     }
+    decodeChoices();
+    if (successors.length > Long.SIZE / COUNTER_BITS || pathCount > COUNTER_MASK) {
+      for (int visit = firstVisit; visit < endVisit; visit++) {
+        nodes[successors[(int) decodedChoices[visit]]].pendingPathCount++;
+      }
+      return;
+    }
+    // Counters in a register do not wait for each other's stores.
+    long counters = 0;
     for (int visit = firstVisit; visit < endVisit; visit++) {
-      nodes[(int) successors[visit]].pendingPathCount++;
+      counters += 1L << (COUNTER_BITS * decodedChoices[visit]);
+    }
+    for (int successor : successors) {
+      nodes[successor].pendingPathCount += (int) counters & COUNTER_MASK;
+      counters >>>= COUNTER_BITS;
     }
   }
 
-  private static long[] readSuccessors(BlockInput input, int successorCount, int visitCount) {
-    int[] nodeIndexes = new int[successorCount];
-    for (int choice = 0; choice < successorCount; choice++) {
-      nodeIndexes[choice] = input.readLength();
+  private void decodeChoices() {
+    if (choices != null && decodedChoices.length == 0) {
+      decodedChoices = choices.decodeRange(0, visitCount);
     }
-    long[] successors = IntegerSequence.readSequence(input, visitCount).decodeRange(0, visitCount);
-    for (int visit = 0; visit < visitCount; visit++) {
-      successors[visit] = nodeIndexes[(int) successors[visit]];
+  }
+
+  private static int[] readSuccessors(BlockInput input, int successorCount) {
+    int[] successors = new int[successorCount];
+    for (int choice = 0; choice < successorCount; choice++) {
+      successors[choice] = input.readLength();
     }
     return successors;
   }

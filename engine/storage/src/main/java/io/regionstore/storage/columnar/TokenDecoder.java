@@ -1,5 +1,6 @@
 package io.regionstore.storage.columnar;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,7 @@ final class TokenDecoder extends LiteralNode {
   private final int parameter;
   private final IntegerSequence formats;
   private final IntegerSequence numbers;
+  private final int bytesLength;
   private final int bytesOffset;
 
   private long[] selectedNumbers = NO_NUMBERS;
@@ -38,7 +40,8 @@ final class TokenDecoder extends LiteralNode {
     formats =
         type == FieldType.DECIMAL ? IntegerSequence.readSequence(input, getVisitCount()) : ZEROS;
     numbers = type == FieldType.NONE ? ZEROS : IntegerSequence.readSequence(input, getVisitCount());
-    bytesOffset = type >= FieldType.BYTES ? input.skipBytes(input.readLength()) : 0;
+    bytesLength = type >= FieldType.BYTES ? input.readLength() : 0;
+    bytesOffset = input.skipBytes(bytesLength);
   }
 
   /** Decodes the integers of the visits that {@link #selectPaths} has selected. */
@@ -53,11 +56,70 @@ final class TokenDecoder extends LiteralNode {
       selectedFormats = formats.decodeRange(getStartVisit(), getEndVisit());
     }
     if (type >= FieldType.BYTES) {
-      bytesPosition = bytesOffset;
-      for (long length : numbers.decodeRange(0, getStartVisit())) {
-        bytesPosition += (int) length;
+      bytesPosition = bytesOffset + (int) numbers.sumValues(getStartVisit());
+    }
+  }
+
+  int getType() {
+    return type;
+  }
+
+  /** Returns the numbers of all visits of a decimal token. */
+  DecimalColumn decodeDecimals() {
+    return DecimalField.convertFields(
+        numbers.decodeRange(0, getVisitCount()),
+        formats.decodeRange(0, getVisitCount()),
+        parameter);
+  }
+
+  /** Returns whether a field of this decimal token has a redundant leading zero. */
+  boolean printsLeadingZeros() {
+    if (formats instanceof IntegerSequence.Constant(long format)
+        && DecimalField.getMinUnpaddedMagnitude((int) format, parameter)
+            <= Math.max(0, numbers.getLowerBound())) {
+      return false;
+    }
+    long[] allNumbers = numbers.decodeRange(0, getVisitCount());
+    long[] allFormats = formats.decodeRange(0, getVisitCount());
+    for (int index = 0; index < allNumbers.length; index++) {
+      if (Math.abs(allNumbers[index])
+          < DecimalField.getMinUnpaddedMagnitude((int) allFormats[index], parameter)) {
+        return true;
       }
     }
+    return false;
+  }
+
+  /** Returns whether all fields are ASCII without control characters, quotes and backslashes. */
+  boolean printsOnlyWordCharacters() {
+    for (int offset = bytesOffset; offset < bytesOffset + bytesLength; offset++) {
+      byte character = getArray()[offset];
+      if (character < ' ' || character == '"' || character == '\\') {
+        return false;
+      }
+    }
+    return type <= FieldType.UPPERCASE_HEX || type == FieldType.BYTES;
+  }
+
+  /** Returns the text of a decimal field that is the same in all visits, or else null. */
+  byte @Nullable [] printConstantField() {
+    if (type == FieldType.DECIMAL
+        && formats instanceof IntegerSequence.Constant(long format)
+        && numbers instanceof IntegerSequence.Constant(long number)) {
+      byte[] text = new byte[MAX_NUMBER_BYTES + ColumnarBlock.PADDING_BYTES];
+      return Arrays.copyOf(text, DecimalField.printField(text, 0, number, (int) format, parameter));
+    }
+    return null;
+  }
+
+  /** Returns whether every value has this token, and it is a word without a literal. */
+  boolean isBareWord() {
+    return type == FieldType.BINARY && getLiteralLength() == 0 && isSequential();
+  }
+
+  /** Writes a selected visit of a {@link #isBareWord bare word}, and returns its end offset. */
+  int writeWord(byte[] target, int offset, int selectedIndex) {
+    return BinaryField.printField(target, offset, selectedNumbers[selectedIndex], parameter);
   }
 
   /** Returns whether {@link #getMaxLength} applies. */
@@ -80,6 +142,14 @@ final class TokenDecoder extends LiteralNode {
       }
       DecimalField.printFields(
           target, offsets, count, selectedNumbers, startIndex, constantFormat, parameter);
+      return;
+    }
+    if (type == FieldType.BINARY) {
+      for (int index = 0; index < count; index++) {
+        int offset = writeLiteral(target, offsets[index]);
+        offsets[index] =
+            BinaryField.printField(target, offset, selectedNumbers[startIndex + index], parameter);
+      }
       return;
     }
     for (int index = 0; index < count; index++) {

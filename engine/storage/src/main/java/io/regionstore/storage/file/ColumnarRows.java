@@ -5,6 +5,7 @@ import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.columnar.ColumnarBlock;
 import io.regionstore.storage.columnar.Projection;
 import io.regionstore.storage.row.Slice;
+import java.util.function.Function;
 import java.util.zip.DataFormatException;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,15 @@ record ColumnarRows(long fileId, ColumnarBlock block, int contentLength) {
   int[] writeRows(int startIndex, int endIndex, @Nullable Projection projection, byte[] target) {
     try {
       return block.decodeRows(startIndex, endIndex, projection, target);
+    } catch (RuntimeException exception) {
+      throw createCorruptionException(fileId, exception);
+    }
+  }
+
+  /** Returns the result of {@code decoder}, whose only failure is a malformed payload. */
+  <T> @Nullable T decodeColumns(Function<ColumnarBlock, @Nullable T> decoder) {
+    try {
+      return decoder.apply(block);
     } catch (RuntimeException exception) {
       throw createCorruptionException(fileId, exception);
     }

@@ -51,6 +51,14 @@ public final class FileCursor extends SourceCursor {
 
   private int rangeStartIndex;
 
+  /** The statistics of the current block. Null until needed, and in a file that has none. */
+  private @Nullable RowStatistics blockStatistics;
+
+  private boolean hasRequestedDirectSink;
+
+  /** Receives the rows of the current block without their values. */
+  private @Nullable EntrySink directSink;
+
   private boolean hasPartitionGroups;
   private boolean hasSeriesFilter;
   private int rowsPerBlock;
@@ -140,9 +148,13 @@ public final class FileCursor extends SourceCursor {
     if (block == null) {
       return false;
     }
-    readValue();
-    return value.getLength() == 1
-        && value.getArray()[value.getOffset()] == PackedMutations.DELETE_ROW_TAG;
+    RowStatistics rows = block.isColumnar() ? findBlockStatistics() : null;
+    return (rows == null || rows.hasDeletes()) && isRowDelete(readValue());
+  }
+
+  static boolean isRowDelete(Slice storedValue) {
+    return storedValue.getLength() == 1
+        && storedValue.getArray()[storedValue.getOffset()] == PackedMutations.DELETE_ROW_TAG;
   }
 
   @Override
@@ -150,20 +162,41 @@ public final class FileCursor extends SourceCursor {
     if (block == null) {
       return 0;
     }
-    SortedBlock rows = decodeValues();
-    if (!rows.describeRows().isSelectedBy(request.filter())) {
-      return 0;
+    SortedBlock rows = block;
+    EntrySink sink = columnarBlock == null ? findDirectSink(request.page(), rows) : null;
+    if (sink == null) {
+      sink = request.page();
+      rows = decodeValues();
+      if (!rows.describeRows().isSelectedBy(request.filter())) {
+        return 0;
+      }
     }
     long fittingCount = request.maxBytes() * rows.getEntryCount() / rows.getContentLength();
     int laterCount =
         (int)
             Math.min(
                 Math.min(request.maxRowCount() - 1, fittingCount), countLaterRows(rows, stopKey));
-    request.page().appendEntries(rows, entryIndex, entryIndex + direction * laterCount);
+    sink.appendEntries(rows, entryIndex, entryIndex + direction * laterCount);
     entryIndex += direction * laterCount;
     returnedRowCount += laterCount;
     rows.readKey(entryIndex, key);
     return 1 + laterCount;
+  }
+
+  private @Nullable EntrySink findDirectSink(EntrySink page, SortedBlock entries) {
+    if (!hasRequestedDirectSink) {
+      hasRequestedDirectSink = true;
+      RowStatistics rows = findBlockStatistics();
+      directSink = rows == null || rows.hasDeletes() ? null : page.createDirectSink(entries, rows);
+    }
+    return directSink;
+  }
+
+  private @Nullable RowStatistics findBlockStatistics() {
+    if (blockStatistics == null) {
+      blockStatistics = RowStatistics.findInEntry(requireNonNull(partition), blockIndex);
+    }
+    return blockStatistics;
   }
 
   @Override
@@ -301,9 +334,11 @@ public final class FileCursor extends SourceCursor {
     return block;
   }
 
-  private void readValue() {
+  /** Returns the current value as it is stored. */
+  Slice readValue() {
     decodeValues();
     value.readField(key.getArray(), key.getEndOffset());
+    return value;
   }
 
   private Step enterSection() {
@@ -400,6 +435,8 @@ public final class FileCursor extends SourceCursor {
       return Step.BLOCKED;
     }
     hasCountedBlocks = false;
+    blockStatistics = null;
+    hasRequestedDirectSink = false;
     prefetchedBlockCount = Math.max(0, prefetchedBlockCount - 1);
     if (++sequentialBlockCount >= MIN_SEQUENTIAL_BLOCK_COUNT) {
       prefetchBlocks(parent, laterBlockCount);
@@ -416,7 +453,7 @@ public final class FileCursor extends SourceCursor {
     if (query.target() == SourceQuery.Target.SERIES && returnedRowCount == 0) {
       likelyRowCount = Math.min(likelyRowCount, estimateRemainingCount() + 1);
     }
-    if (likelyRowCount > 1 && (query.isReverse() || !block.isKnownPlain())) {
+    if (likelyRowCount > 1 && !block.isColumnar() && (query.isReverse() || !block.isKnownPlain())) {
       touchedSum +=
           block.touchEntries(entryIndex + direction, entryIndex + direction * likelyRowCount);
     }

@@ -60,14 +60,6 @@ public record SeriesIndex(byte[] commonBytes, byte[] slots) {
         getRowCount(offset));
   }
 
-  /** Loads the cache lines that a lookup of {@code hash} probably needs. */
-  public int touchSlots(long hash) {
-    int offset = getFirstSlotOffset(hash);
-    return slots[offset]
-        + slots[Math.min(offset + 3 * SLOT_BYTES, slots.length - 1)]
-        + commonBytes.length;
-  }
-
   /** Returns the lowest key of the series whose suffix has {@code head}. */
   private byte[] createLowestKey(byte[] seriesPrefix, long head) {
     int headOffset = seriesPrefix.length + commonBytes.length;

@@ -3,6 +3,7 @@ package io.regionstore.storage.file;
 import io.regionstore.protocol.ByteReader;
 import io.regionstore.runtime.ArrayScope;
 import io.regionstore.storage.cache.Cacheable;
+import io.regionstore.storage.columnar.ColumnarBlock;
 import io.regionstore.storage.row.Bytes;
 import io.regionstore.storage.row.CellIndex;
 import io.regionstore.storage.row.KeyBounds;
@@ -10,6 +11,7 @@ import io.regionstore.storage.row.PlainCells;
 import io.regionstore.storage.row.Slice;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,8 @@ public final class SortedBlock implements Cacheable {
 
   private final @Nullable ColumnarRows columnarRows;
 
+  private boolean isDecodedFromColumns;
+
   SortedBlock(byte[] content, int[] entryOffsets, @Nullable ColumnarRows columnarRows) {
     this.columnarRows = columnarRows;
     this.content = content;
@@ -89,9 +93,22 @@ public final class SortedBlock implements Cacheable {
 
   /** Returns an equal block that has an array of its own, with all values decoded. */
   public SortedBlock copyBlock() {
-    return columnarRows == null
-        ? new SortedBlock(Arrays.copyOf(content, getContentLength()), entryOffsets, null)
-        : columnarRows.decodeRows(0, entryCount, null, ArrayScope.UNPOOLED);
+    if (columnarRows == null) {
+      return new SortedBlock(Arrays.copyOf(content, getContentLength()), entryOffsets, null);
+    }
+    SortedBlock copy = columnarRows.decodeRows(0, entryCount, null, ArrayScope.UNPOOLED);
+    copy.isDecodedFromColumns = true;
+    return copy;
+  }
+
+  /** Returns whether this is the {@link #copyBlock copy} of a columnar block. */
+  public boolean isDecodedFromColumns() {
+    return isDecodedFromColumns;
+  }
+
+  /** Applies {@code decoder} to the columns. Returns null unless {@link #isColumnar}. */
+  public <T> @Nullable T decodeColumns(Function<ColumnarBlock, @Nullable T> decoder) {
+    return columnarRows == null ? null : columnarRows.decodeColumns(decoder);
   }
 
   /** Returns whether the entries have only keys, and their values are decoded on demand. */

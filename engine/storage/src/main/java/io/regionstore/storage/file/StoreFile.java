@@ -24,6 +24,10 @@ public final class StoreFile {
     return fileId;
   }
 
+  long getStartOffset() {
+    return reference.getStartOffset();
+  }
+
   /** See {@link BlockLoader} for the meaning of null. */
   public @Nullable FileSummary findSummary(BlockLoader loader, RequestContext context) {
     FileSummary summary = findCachedSummary(loader);

@@ -1,16 +1,16 @@
 package io.regionstore.storage.read;
 
 import io.regionstore.storage.cache.BlockLoader;
-import io.regionstore.storage.file.BloomFilter;
 import io.regionstore.storage.file.FileSummary;
 import io.regionstore.storage.file.SeriesIndex;
-import io.regionstore.storage.file.StoreFile;
 import io.regionstore.storage.read.SourceSet.BoundedFile;
 import io.regionstore.storage.row.KeyBounds;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,54 +35,115 @@ final class FileOrder {
    */
   record Candidate(BoundedFile file, KeyBounds bounds, int seriesRowCount) {}
 
-  private final BoundedFile[] files;
-  private final StoreFile[] storeFiles;
   private final List<Candidate> byStartKey;
   private final List<Candidate> byEndKey;
 
-  /** Keeps the compiler from removing the loads of {@link SeriesIndex#touchSlots}. */
-  @SuppressWarnings("UnusedVariable")
-  private int touchedSum;
+  // The files without suffix bounds come first.
+  private final List<BoundedFile> byMinSuffix;
+  private final List<BoundedFile> byEndSuffix;
+
+  /** Whether all suffix bounds are for one prefix length, and so can be compared. */
+  private final boolean hasComparableSuffixes;
 
   FileOrder(List<BoundedFile> files) {
-    this.files = files.toArray(BoundedFile[]::new);
-    storeFiles = files.stream().map(BoundedFile::storeFile).toArray(StoreFile[]::new);
     List<Candidate> candidates =
         files.stream().map(file -> new Candidate(file, file.bounds(), 0)).toList();
     byStartKey = candidates.stream().sorted(BY_START_KEY).toList();
     byEndKey = candidates.stream().sorted(BY_END_KEY_DESCENDING).toList();
+    Comparator<BoundedFile> byPrefixLength =
+        Comparator.comparingInt(BoundedFile::seriesPrefixLength);
+    Comparator<byte[]> keyOrder = Arrays::compareUnsigned;
+    byMinSuffix =
+        files.stream()
+            .sorted(byPrefixLength.thenComparing(BoundedFile::minSuffix, keyOrder))
+            .toList();
+    byEndSuffix =
+        files.stream()
+            .sorted(byPrefixLength.thenComparing(BoundedFile::endSuffix, keyOrder.reversed()))
+            .toList();
+    hasComparableSuffixes =
+        files.stream()
+                .mapToInt(BoundedFile::seriesPrefixLength)
+                .filter(length -> length > 0)
+                .distinct()
+                .count()
+            <= 1;
   }
 
   /** Returns the candidates, sorted by the bound at which the scan starts. It starts no load. */
-  List<Candidate> listCandidates(SourceQuery query, BlockLoader loader) {
+  Iterator<Candidate> iterateCandidates(SourceQuery query, BlockLoader loader) {
     if (query.target() != SourceQuery.Target.SERIES) {
-      return query.isReverse() ? byEndKey : byStartKey;
+      return (query.isReverse() ? byEndKey : byStartKey).iterator();
     }
-    byte[] prefix = query.filterKey();
-    long hash = BloomFilter.hashKey(prefix, 0, prefix.length);
-    // Each step is taken for all files before the next, so that their CPU cache misses overlap.
-    @Nullable SeriesIndex[] seriesIndexes = new SeriesIndex[files.length];
-    for (int index = 0; index < files.length; index++) {
-      FileSummary summary = storeFiles[index].findCachedSummary(loader);
-      if (summary != null && summary.seriesPrefixLength() == prefix.length) {
-        seriesIndexes[index] = summary.seriesIndex();
+    return new SeriesCandidates(query.filterKey(), query.isReverse(), loader);
+  }
+
+  /**
+   * The candidates of one series. A file's {@link SeriesIndex} is consulted only when its suffix
+   * bounds could precede the next candidate, so a read of recent rows ignores the older files.
+   */
+  private final class SeriesCandidates implements Iterator<Candidate> {
+    private final byte[] prefix;
+    private final BlockLoader loader;
+    private final Comparator<Candidate> order;
+    private final Iterator<BoundedFile> files;
+    private final PriorityQueue<Candidate> narrowedCandidates;
+
+    /** The first file that has not been narrowed, with its suffix bounds. */
+    private @Nullable Candidate nextFile;
+
+    SeriesCandidates(byte[] prefix, boolean isReverse, BlockLoader loader) {
+      this.prefix = prefix;
+      this.loader = loader;
+      order = isReverse ? BY_END_KEY_DESCENDING : BY_START_KEY;
+      files = (isReverse ? byEndSuffix : byMinSuffix).iterator();
+      narrowedCandidates = new PriorityQueue<>(order);
+      advanceFile();
+    }
+
+    @Override
+    public boolean hasNext() {
+      while (nextFile != null
+          && (narrowedCandidates.isEmpty()
+              || !hasComparableSuffixes
+              || order.compare(nextFile, narrowedCandidates.element()) < 0)) {
+        narrowCandidate(nextFile);
+        advanceFile();
       }
+      return !narrowedCandidates.isEmpty();
     }
-    for (SeriesIndex seriesIndex : seriesIndexes) {
-      touchedSum += seriesIndex == null ? 0 : seriesIndex.touchSlots(hash);
+
+    @Override
+    public Candidate next() {
+      if (!hasNext()) {
+        throw new NoSuchElementException();
+      }
+      return narrowedCandidates.remove();
     }
-    var candidates = new ArrayList<Candidate>(files.length);
-    for (int index = 0; index < files.length; index++) {
-      SeriesIndex seriesIndex = seriesIndexes[index];
-      SeriesIndex.Extent extent =
-          seriesIndex != null
-              ? seriesIndex.findExtent(prefix)
-              : new SeriesIndex.Extent(files[index].getSeriesBounds(prefix), 0);
+
+    private void advanceFile() {
+      BoundedFile file = files.hasNext() ? files.next() : null;
+      nextFile = file == null ? null : new Candidate(file, file.getSeriesBounds(prefix), 0);
+    }
+
+    private void narrowCandidate(Candidate candidate) {
+      FileSummary summary = candidate.file().storeFile().findCachedSummary(loader);
+      SeriesIndex seriesIndex =
+          summary != null && summary.seriesPrefixLength() == prefix.length
+              ? summary.seriesIndex()
+              : null;
+      if (seriesIndex == null) {
+        narrowedCandidates.add(candidate);
+        return;
+      }
+      SeriesIndex.Extent extent = seriesIndex.findExtent(prefix);
       if (extent != null) {
-        candidates.add(new Candidate(files[index], extent.bounds(), extent.rowCount()));
+        narrowedCandidates.add(
+            new Candidate(
+                candidate.file(),
+                extent.bounds().intersect(candidate.bounds()),
+                extent.rowCount()));
       }
     }
-    candidates.sort(query.isReverse() ? BY_END_KEY_DESCENDING : BY_START_KEY);
-    return candidates;
   }
 }

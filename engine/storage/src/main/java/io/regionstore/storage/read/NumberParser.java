@@ -1,9 +1,14 @@
 package io.regionstore.storage.read;
 
 import io.regionstore.protocol.AggregateInput;
+import io.regionstore.protocol.MutationCursor;
+import io.regionstore.storage.columnar.CellColumn;
+import io.regionstore.storage.columnar.DecimalColumn;
+import io.regionstore.storage.columnar.NumberSyntax;
 import io.regionstore.storage.row.Bytes;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the number in a cell's value. It throws {@link NumberFormatException} if there is none. */
@@ -17,11 +22,42 @@ final class NumberParser {
   private static final int MAX_LONG_DIGIT_COUNT = 18;
 
   private final AggregateInput input;
+  private final byte[] qualifier;
   private final JsonFieldParser jsonParser;
+
+  /** Null for a binary encoding. */
+  private final @Nullable NumberSyntax<?> syntax;
 
   NumberParser(AggregateInput input) {
     this.input = input;
     jsonParser = new JsonFieldParser(input.getJsonField());
+    qualifier = input.getQualifier().toByteArray();
+    syntax =
+        switch (input.getEncoding()) {
+          case DECIMAL_TEXT -> NumberSyntax.forDecimalText();
+          case JSON_FIELD -> NumberSyntax.forJsonField(input.getJsonField());
+          case BIG_ENDIAN_INT64, BIG_ENDIAN_FLOAT64, UNRECOGNIZED -> null;
+        };
+  }
+
+  /** Returns whether {@code cell} is in the column of {@code input}. */
+  boolean readsColumn(MutationCursor cell) {
+    int offset = cell.getQualifierOffset();
+    int endOffset = offset + cell.getQualifierLength();
+    return input.getFamilyId() == cell.getFamilyId()
+        && Arrays.equals(cell.getArray(), offset, endOffset, qualifier, 0, qualifier.length);
+  }
+
+  boolean canDecodeColumns() {
+    return syntax != null;
+  }
+
+  /** Returns what {@link #parseValue} would for each cell, or null if that has to decide. */
+  @Nullable DecimalColumn decodeColumn(CellColumn column) {
+    DecimalColumn numbers = syntax == null ? null : column.decodeNumbers(syntax);
+    return numbers == null || (input.getRequiresIntegers() && !numbers.hasOnlyIntegers())
+        ? null
+        : numbers;
   }
 
   /** Returns null if the JSON field of {@code input} is absent or null. */

@@ -12,6 +12,9 @@ import io.regionstore.protocol.PackedMutations;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.storage.columnar.CellColumn;
+import io.regionstore.storage.columnar.DecimalColumn;
+import io.regionstore.storage.file.RowStatistics;
 import io.regionstore.storage.file.SortedBlock;
 import io.regionstore.storage.row.Bytes;
 import io.regionstore.storage.row.CellFilter;
@@ -19,18 +22,22 @@ import io.regionstore.storage.row.Slice;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reduces the rows of one attempt at a scan page to their aggregates. */
-final class PageAggregator {
+final class PageAggregator implements SourceCursor.EntrySink {
   /** About the encoded size of a group, and of each of its summaries. */
   private static final int SUMMARY_BYTES = 64;
 
   private static final int MAX_QUOTED_VALUE_BYTES = 40;
 
+  /** What a timestamp or number of a columnar block costs, in the unit of {@link PageScan}. */
+  private static final int INTEGER_COST_BYTES = 8;
+
   private final AggregateInput[] inputs;
-  private final byte[][] qualifiers;
+  private final CellFilter filter;
   private final NumberParser[] parsers;
   private final long bucketMicros;
 
@@ -50,10 +57,11 @@ final class PageAggregator {
   private long lastBucketStartMicros;
   private int rowCount;
   private long inputBytes;
-  private long plainBytes;
+  private long costBytes;
 
   /** Throws {@code INVALID_ARGUMENT} if the aggregate of {@code request} is invalid. */
-  PageAggregator(ScanRequest request) {
+  PageAggregator(ScanRequest request, CellFilter filter) {
+    this.filter = filter;
     AggregateRequest aggregate = request.getAggregate();
     if (aggregate.getInputsCount() > GroupAccumulator.MAX_INPUT_COUNT
         || aggregate.getBucketMicros() < 0) {
@@ -66,10 +74,6 @@ final class PageAggregator {
                   aggregate.getBucketMicros()));
     }
     inputs = aggregate.getInputsList().toArray(AggregateInput[]::new);
-    qualifiers =
-        Arrays.stream(inputs)
-            .map(input -> input.getQualifier().toByteArray())
-            .toArray(byte[][]::new);
     parsers = Arrays.stream(inputs).map(NumberParser::new).toArray(NumberParser[]::new);
     bucketMicros = aggregate.getBucketMicros();
     prefixLength = aggregate.getGroupsBySeries() ? request.getSeriesPrefixLength() : 0;
@@ -89,11 +93,17 @@ final class PageAggregator {
     return rowCount;
   }
 
-  /**
-   * Adds the cells that {@code filter} selects of some plain and live rows. See {@link
-   * SourceCursor.EntrySink} for the indexes.
-   */
-  void addPlainRows(SortedBlock block, int firstIndex, int lastIndex, CellFilter filter) {
+  /** Returns whether the numbers can come from the integers of columnar blocks. */
+  boolean readsNumberColumns() {
+    return parsers.length > 0
+        && filter.canTestPlainCells()
+        && !filter.selection().getIsKeysOnly()
+        && Arrays.stream(parsers).allMatch(NumberParser::canDecodeColumns);
+  }
+
+  /** Adds the selected cells of some plain and live rows. */
+  @Override
+  public void appendEntries(SortedBlock block, int firstIndex, int lastIndex) {
     var key = new Slice();
     var cells = new Slice();
     Slice outputCells = filter.selection().getIsKeysOnly() ? new Slice() : cells;
@@ -101,9 +111,9 @@ final class PageAggregator {
     for (int index = firstIndex; index != lastIndex + direction; index += direction) {
       key.readField(block.getContent(), block.getEntryOffset(index));
       cells.readField(block.getContent(), key.getEndOffset());
-      plainBytes += cells.getLength();
+      costBytes += getRowCostBytes() + cells.getLength() / RowReader.SKIPPED_BYTES_DIVISOR;
       if (!filter.selectsEveryColumn()) {
-        removeUnselectedCells(cells, filter);
+        removeUnselectedCells(cells);
       }
       if (cells.getLength() > 0) {
         addRow(key, outputCells);
@@ -111,14 +121,97 @@ final class PageAggregator {
     }
   }
 
-  /** Returns the bytes that {@link #addPlainRows} has examined since the last call. */
-  long takePlainBytes() {
-    long byteCount = plainBytes;
-    plainBytes = 0;
+  @Override
+  public SourceCursor.@Nullable EntrySink createDirectSink(SortedBlock block, RowStatistics rows) {
+    if (isRowCount()
+        && filter.selectsEveryRow(rows.minTimestampMicros(), rows.maxTimestampMicros())) {
+      costBytes += PageScan.SEARCH_COST_BYTES;
+      return this::countRows;
+    }
+    BlockNumbers numbers =
+        readsNumberColumns()
+            ? block.decodeColumns(columns -> BlockNumbers.decodeBlock(columns, filter, parsers))
+            : null;
+    if (numbers == null) {
+      return null;
+    }
+    costBytes +=
+        PageScan.SEARCH_COST_BYTES
+            + (long) INTEGER_COST_BYTES
+                * rows.rowCount()
+                * (numbers.columns().size() + inputs.length);
+    return (keys, firstIndex, lastIndex) -> addColumnarRows(keys, numbers, firstIndex, lastIndex);
+  }
+
+  /** Returns the cost of a row whose cells are parsed, apart from their size. */
+  long getRowCostBytes() {
+    return (long) PageScan.ROW_COST_BYTES * Math.max(1, inputs.length);
+  }
+
+  /**
+   * Returns the cost of the entries that this and its direct sinks received since the last call.
+   */
+  long takeCostBytes() {
+    long byteCount = costBytes;
+    costBytes = 0;
     return byteCount;
   }
 
-  private void removeUnselectedCells(Slice cells, CellFilter filter) {
+  private void countRows(SortedBlock block, int firstIndex, int lastIndex) {
+    int addedCount = Math.abs(lastIndex - firstIndex) + 1;
+    addUnreadRows(addedCount);
+    inputBytes += (long) addedCount * block.getKey(firstIndex).getLength();
+    costBytes += PageScan.ROW_COST_BYTES;
+  }
+
+  private void addColumnarRows(
+      SortedBlock keys, BlockNumbers numbers, int firstIndex, int lastIndex) {
+    costBytes += PageScan.ROW_COST_BYTES;
+    Slice key = keys.getKey(firstIndex);
+    boolean isOneSeries = key.getCommonPrefixLength(keys.getKey(lastIndex)) >= prefixLength;
+    boolean hasEnteredSeries = false;
+    List<BlockNumbers.SelectedColumn> columns = numbers.columns();
+    int direction = lastIndex < firstIndex ? -1 : 1;
+    for (int index = firstIndex; index != lastIndex + direction; index += direction) {
+      if (!hasEnteredSeries) {
+        key.readField(keys.getContent(), keys.getEntryOffset(index));
+        enterSeries(key);
+        hasEnteredSeries = isOneSeries;
+      }
+      GroupAccumulator.Bucket previousBucket = null;
+      for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+        BlockNumbers.SelectedColumn column = columns.get(columnIndex);
+        long timestampMicros = column.timestamps()[index];
+        if (timestampMicros != CellColumn.NO_TIMESTAMP) {
+          GroupAccumulator.Bucket bucket = findBucket(timestampMicros);
+          countRowOnce(bucket, previousBucket);
+          addNumbers(column.numbersByInput(), index, timestampMicros, bucket);
+          inputBytes += numbers.cellBytes();
+          previousBucket = bucket;
+        }
+      }
+      rowCount += previousBucket == null ? 0 : 1;
+      if (!rowBuckets.isEmpty()) {
+        rowBuckets.clear();
+      }
+    }
+  }
+
+  private static void addNumbers(
+      @Nullable DecimalColumn[] numbersByInput,
+      int rowIndex,
+      long timestampMicros,
+      GroupAccumulator.Bucket bucket) {
+    for (int index = 0; index < numbersByInput.length; index++) {
+      DecimalColumn numbers = numbersByInput[index];
+      BigDecimal number = numbers == null ? null : numbers.findNumber(rowIndex);
+      if (number != null) {
+        bucket.getSummary(index).addValue(number, timestampMicros);
+      }
+    }
+  }
+
+  private void removeUnselectedCells(Slice cells) {
     selectedCells.truncate(0);
     for (cell.reset(cells.getArray(), cells.getOffset(), cells.getLength()); cell.advance(); ) {
       if (filter.selectsPlainCell(cell)) {
@@ -203,16 +296,7 @@ final class PageAggregator {
 
   private void addCell(Slice key, GroupAccumulator.Bucket bucket) {
     for (int index = 0; index < inputs.length; index++) {
-      byte[] qualifier = qualifiers[index];
-      int offset = cell.getQualifierOffset();
-      if (inputs[index].getFamilyId() == cell.getFamilyId()
-          && Arrays.equals(
-              cell.getArray(),
-              offset,
-              offset + cell.getQualifierLength(),
-              qualifier,
-              0,
-              qualifier.length)) {
+      if (parsers[index].readsColumn(cell)) {
         BigDecimal number = parseCell(key, index);
         if (number != null) {
           bucket.getSummary(index).addValue(number, cell.getTimestampMicros());

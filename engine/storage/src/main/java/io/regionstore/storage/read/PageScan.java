@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class PageScan {
   /** What one examined row costs, in bytes of output that take as long to produce. */
-  private static final int ROW_COST_BYTES = 128;
+  static final int ROW_COST_BYTES = 128;
 
   /** What the search of a file for its next series costs. It decodes a block. */
-  private static final int SEARCH_COST_BYTES = 2 << 10;
+  static final int SEARCH_COST_BYTES = 2 << 10;
 
   /**
    * A page with a row limit that meets a missing block before it has cost this much is repeated
@@ -83,7 +83,7 @@ final class PageScan {
           ErrorCode.INVALID_ARGUMENT,
           "expected a positive series_prefix_length, got " + request.getSeriesPrefixLength());
     }
-    aggregator = request.hasAggregate() ? new PageAggregator(request) : null;
+    aggregator = request.hasAggregate() ? new PageAggregator(request, filter) : null;
     seriesProgress = request.getSeriesProgress();
     maxRowCount = request.getMaxRowCount() > 0 ? request.getMaxRowCount() : Integer.MAX_VALUE;
     long pageBytes = reader.getPageBytes() * (request.getAllowsLongPage() ? LONG_PAGE_FACTOR : 1);
@@ -95,6 +95,9 @@ final class PageScan {
     var requestBounds =
         new KeyBounds(request.getStartKey().toByteArray(), request.getEndKey().toByteArray());
     KeyBounds scanBounds = requestBounds.intersect(sources.bounds());
+    AccessPattern pattern = selectAccessPattern();
+    context.setScanAccess(
+        pattern, pattern == AccessPattern.LAST_ROWS ? null : filter.createProjection());
     page.startPage(context.getArrayScope());
     byte[] resumeKey =
         scanBounds.isEmpty() || readBounds(scanBounds) == Outcome.END
@@ -113,6 +116,15 @@ final class PageScan {
       response.setAggregate(aggregator.buildPage());
     }
     return response.build();
+  }
+
+  private AccessPattern selectAccessPattern() {
+    if (isReverse && request.getMaxSeriesRowCount() == 1 && !filter.hasTimeRange()) {
+      return AccessPattern.LAST_ROWS;
+    }
+    return aggregator != null && aggregator.readsNumberColumns()
+        ? AccessPattern.NUMBERS
+        : AccessPattern.ROWS;
   }
 
   private byte[] getResumeKey() {
@@ -235,26 +247,14 @@ final class PageScan {
 
   private boolean tryAggregatePlainRows(
       SourceCursor rows, int allowedCount, PageAggregator target) {
-    long rowCostBytes = (long) ROW_COST_BYTES * Math.max(1, target.getInputCount());
     int affordableCount =
-        (int) Math.min(allowedCount, 1 + (maxCostBytes - costBytes) / rowCostBytes);
+        (int) Math.min(allowedCount, 1 + (maxCostBytes - costBytes) / target.getRowCostBytes());
     long previousBytes = getOutputBytes();
     int examinedCount =
         rows.copyPlainRows(
-            new SourceCursor.PageRequest(
-                (block, firstIndex, lastIndex) ->
-                    target.addPlainRows(block, firstIndex, lastIndex, filter),
-                filter,
-                affordableCount,
-                maxCostBytes),
-            null);
+            new SourceCursor.PageRequest(target, filter, affordableCount, maxCostBytes), null);
     rowCount = target.getRowCount();
-    addCost(
-        Math.max(
-            getOutputBytes() - previousBytes,
-            rowCostBytes * examinedCount
-                + target.takePlainBytes() / RowReader.SKIPPED_BYTES_DIVISOR),
-        0);
+    addCost(Math.max(getOutputBytes() - previousBytes, target.takeCostBytes()), 0);
     return examinedCount > 0;
   }
 

@@ -22,6 +22,7 @@ public final class RequestContext implements ReadContext {
 
   private final RequestBlocks blocks;
   private ArrayScope arrays = ArrayScope.UNPOOLED;
+  private AccessPattern accessPattern = AccessPattern.ROWS;
   private @Nullable Projection projection;
   private long newestLsn;
   private long filterCostBytes;
@@ -79,7 +80,12 @@ public final class RequestContext implements ReadContext {
     return projection;
   }
 
-  void setProjection(@Nullable Projection projection) {
+  public AccessPattern getAccessPattern() {
+    return accessPattern;
+  }
+
+  void setScanAccess(AccessPattern accessPattern, @Nullable Projection projection) {
+    this.accessPattern = accessPattern;
     this.projection = projection;
   }
 

@@ -106,10 +106,9 @@ public final class RowReader {
   public ScanResponse scanPage(
       SourceSet sources, ScanRequest request, CellFilter filter, RequestContext context) {
     try {
-      context.setProjection(filter.createProjection());
       return new PageScan(this, page, sources, request, filter, context).readPage();
     } finally {
-      context.setProjection(null);
+      context.setScanAccess(AccessPattern.ROWS, null);
       releaseLargeRow();
     }
   }

@@ -1,6 +1,7 @@
 package io.regionstore.storage.read;
 
 import io.regionstore.runtime.Futures;
+import io.regionstore.storage.file.RowStatistics;
 import io.regionstore.storage.file.SortedBlock;
 import io.regionstore.storage.row.CellFilter;
 import io.regionstore.storage.row.Slice;
@@ -22,6 +23,14 @@ public abstract class SourceCursor {
   /** Receives the entries of a block from one index to another, both inclusive, in scan order. */
   public interface EntrySink {
     void appendEntries(SortedBlock block, int firstIndex, int lastIndex);
+
+    /**
+     * Returns a sink for the entries of {@code block} that needs no rebuilt value, or null. That
+     * sink applies the page's filter itself. {@code rows} describes the block.
+     */
+    default @Nullable EntrySink createDirectSink(SortedBlock block, RowStatistics rows) {
+      return null;
+    }
   }
 
   /** What a page still has space for. {@code filter} {@link CellFilter#canTestPlainCells}. */

@@ -53,7 +53,7 @@ public record SourceQuery(
     return new SourceQuery(target, KeyBounds.ofKey(key), /* isReverse= */ false, key, 1, 0);
   }
 
-  SourceQuery narrowToFile(KeyBounds fileBounds, int fileRowCount) {
+  public SourceQuery narrowToFile(KeyBounds fileBounds, int fileRowCount) {
     return new SourceQuery(
         target, fileBounds, isReverse, filterKey, expectedRowCount, fileRowCount, timeFilter);
   }

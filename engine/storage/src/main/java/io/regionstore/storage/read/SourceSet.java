@@ -10,6 +10,7 @@ import io.regionstore.storage.WouldBlockException;
 import io.regionstore.storage.cache.BlockLoader;
 import io.regionstore.storage.file.FileCursor;
 import io.regionstore.storage.file.FileSummary;
+import io.regionstore.storage.file.LastRowCursor;
 import io.regionstore.storage.file.SeriesIndex;
 import io.regionstore.storage.file.StoreFile;
 import io.regionstore.storage.memtable.ArenaMemtable;
@@ -18,6 +19,7 @@ import io.regionstore.storage.row.KeyBounds;
 import io.regionstore.storage.row.Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +69,9 @@ public record SourceSet(
     }
 
     SourceCursor openRows(BlockLoader loader, SourceQuery query, RequestContext context) {
+      if (mask == null && context.getAccessPattern() == AccessPattern.LAST_ROWS) {
+        return new LastRowCursor(loader, storeFile, query, context);
+      }
       return mask == null
           ? new FileCursor(loader, storeFile, query, context)
           : new MaskedFileCursor(
@@ -217,20 +222,19 @@ public record SourceSet(
     private final SourceSet sources;
     private final SourceQuery query;
     private final RequestContext context;
-    private final List<FileOrder.Candidate> candidates;
-    private int nextIndex;
+    private final Iterator<FileOrder.Candidate> candidates;
 
     FileInputs(SourceSet sources, SourceQuery query, RequestContext context) {
       this.sources = sources;
       this.query = query;
       this.context = context;
-      this.candidates = sources.fileOrder.listCandidates(query, sources.loader);
+      this.candidates = sources.fileOrder.iterateCandidates(query, sources.loader);
     }
 
     @Override
     public MergingCursor.@Nullable Input pollInput() {
-      while (nextIndex < candidates.size()) {
-        FileOrder.Candidate candidate = candidates.get(nextIndex++);
+      while (candidates.hasNext()) {
+        FileOrder.Candidate candidate = candidates.next();
         BoundedFile file = candidate.file();
         KeyBounds orderingBounds = query.bounds().intersect(candidate.bounds());
         KeyBounds fileBounds = orderingBounds.intersect(file.bounds());

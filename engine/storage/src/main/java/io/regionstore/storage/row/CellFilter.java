@@ -105,7 +105,7 @@ public record CellFilter(
   }
 
   /** Returns the rule of a family, or null if none of its cells is output. */
-  @Nullable RetentionRule findRule(int familyId) {
+  public @Nullable RetentionRule findRule(int familyId) {
     return isRead ? retention.findRule(familyId) : retention.findStorageRule(familyId);
   }
 
@@ -167,7 +167,8 @@ public record CellFilter(
         && selectsColumn(cell);
   }
 
-  private boolean selectsColumn(MutationCursor cell) {
+  /** Returns whether {@code cell} is in the selected columns. */
+  public boolean selectsColumn(MutationCursor cell) {
     for (int index = 0; index < spans.size(); index++) {
       if (spans.get(index).contains(cell)) {
         return true;

@@ -88,7 +88,7 @@ public record Retention(TableSchema schema, long nowMicros, boolean appliesVersi
   }
 
   /** Returns whether {@code rule} selects a cell that has {@code newerVersionCount} newer ones. */
-  boolean isExpired(RetentionRule rule, int newerVersionCount, long timestampMicros) {
+  public boolean isExpired(RetentionRule rule, int newerVersionCount, long timestampMicros) {
     return switch (rule.getRuleCase()) {
       case MAX_VERSIONS ->
           appliesVersionLimits

@@ -2,11 +2,11 @@ package io.regionstore.storage.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.regionstore.runtime.ArrayScope;
 import io.regionstore.runtime.Settings;
 import io.regionstore.simulation.Simulation;
 import io.regionstore.storage.file.BlockCodec;
 import io.regionstore.storage.file.BlockHandle;
+import io.regionstore.storage.read.RequestContext;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -72,8 +72,7 @@ final class BlockCacheTest {
         cache.decodeCompressedBlock(
             new BlockId(fileId, offset),
             /* countsAsUse= */ false,
-            /* isProjected= */ false,
-            ArrayScope.UNPOOLED);
+            new RequestContext(new RequestBlocks(new ReadBudget(Runnable::run, 0))));
       }
     }
     return hitCount;

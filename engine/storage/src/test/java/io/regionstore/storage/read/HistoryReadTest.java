@@ -12,8 +12,10 @@ import io.regionstore.storage.TestData;
 import io.regionstore.storage.TestData.Cell;
 import io.regionstore.storage.TestData.DeleteRow;
 import io.regionstore.storage.TestRegion;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,12 +31,13 @@ final class HistoryReadTest {
           1,
           TestData.createSchema(2, TestData.limitVersions(1)),
           Map.of("storage.block-cache-size", "4MiB", "storage.block-size", "1KiB"));
+  private final SplittableRandom random = new SplittableRandom(1);
   private final TestRegion region = new TestRegion(fixture, KeyRange.ALL);
 
   HistoryReadTest() {
     for (int time = 0; time < DAY_COUNT * ROWS_PER_DAY; time++) {
       for (int series = 0; series < SERIES_COUNT; series++) {
-        region.writeRow(formatKey(series, time), new Cell(1, "q", 1 + time, "v".repeat(100)));
+        region.writeRow(formatKey(series, time), new Cell(1, "q", 1 + time, createValue()));
       }
       if ((time + 1) % ROWS_PER_DAY == 0) {
         region.flushMemtables();
@@ -68,15 +71,18 @@ final class HistoryReadTest {
       region.compactFiles(0, DAY_COUNT);
     }
     clearCache();
+    long firstBytes = fixture.fileAccess.readBytes;
     region.scanKeys();
-    int fullScanReadCount = fixture.fileAccess.readCount;
+    long fullScanBytes = fixture.fileAccess.readBytes - firstBytes;
+
     for (boolean isReverse : List.of(false, true)) {
       clearCache();
+      firstBytes = fixture.fileAccess.readBytes;
       assertThat(region.scanKeys(selectTimes(1_001, 1_501).setIsReverse(isReverse)))
           .hasSize(SERIES_COUNT * ROWS_PER_DAY);
-      assertThat(fixture.fileAccess.readCount)
-          .isLessThanOrEqualTo(6 * SERIES_COUNT)
-          .isLessThan(fullScanReadCount / 2);
+      assertThat(fixture.fileAccess.readCount).isLessThanOrEqualTo(6 * SERIES_COUNT);
+      assertThat((double) (fixture.fileAccess.readBytes - firstBytes) / fullScanBytes)
+          .isLessThan(1.5 / DAY_COUNT);
     }
   }
 
@@ -102,6 +108,24 @@ final class HistoryReadTest {
   }
 
   @Test
+  void appliesLaterChangesToCachedLatestRows() {
+    ScanRequest.Builder latestRows =
+        ScanRequest.newBuilder()
+            .setIsReverse(true)
+            .setSeriesPrefixLength(2)
+            .setMaxSeriesRowCount(1);
+    List<String> expectedKeys = region.scanKeys(latestRows);
+    assertThat(region.scanKeys(latestRows)).isEqualTo(expectedKeys);
+
+    region.writeRow(formatKey(3, 9_999), new DeleteRow());
+    region.writeRow(formatKey(1, 10_000), new Cell(1, "q", 1, "new"));
+
+    assertThat(region.scanKeys(latestRows))
+        .containsExactly(
+            formatKey(3, 9_998), formatKey(2, 9_999), formatKey(1, 10_000), formatKey(0, 9_999));
+  }
+
+  @Test
   void countsTheRowsOfOneFileFromItsIndex() {
     region.compactFiles(0, DAY_COUNT);
     clearCache();
@@ -111,6 +135,13 @@ final class HistoryReadTest {
     assertThat(page.getAggregate().getRowCount())
         .isEqualTo(DAY_COUNT * SERIES_COUNT * ROWS_PER_DAY);
     assertThat(fixture.fileAccess.readCount).isLessThanOrEqualTo(4);
+  }
+
+  /** With values that compress to nothing, the indexes would be most of a file. */
+  private String createValue() {
+    byte[] bytes = new byte[100];
+    random.nextBytes(bytes);
+    return new String(bytes, StandardCharsets.ISO_8859_1);
   }
 
   private void clearCache() {

@@ -50,7 +50,7 @@ final class JsonFieldParserTest {
     }
   }
 
-  private static String editText(String original, SplittableRandom random) {
+  static String editText(String original, SplittableRandom random) {
     var text = new StringBuilder(original);
     for (int editCount = random.nextInt(1, 3); editCount > 0; editCount--) {
       int offset = random.nextInt(text.length() + 1);
