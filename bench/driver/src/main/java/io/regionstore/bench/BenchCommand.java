@@ -84,7 +84,7 @@ public final class BenchCommand {
     try (var client =
         RegionStoreClient.connect(
             ClientOptions.forSeeds(cluster.getSeeds()).withCredential(cluster.loadCredential()))) {
-      List<QueryBenchmark.Result> results = benchmark.runQueries(client);
+      List<QueryTimer.Result> results = benchmark.runQueries(client);
       output.printTable(results);
       return results.stream().allMatch(result -> result.violationCount() == 0)
           ? ExitCode.OK

@@ -1,28 +1,34 @@
 package io.regionstore.bench;
 
+import com.google.protobuf.ByteString;
 import io.regionstore.client.AggregateGroup;
 import io.regionstore.client.Aggregation;
 import io.regionstore.client.BulkWriter;
+import io.regionstore.client.Cell;
 import io.regionstore.client.NumericColumn;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.Retention;
-import io.regionstore.client.Row;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
 import io.regionstore.client.Selection;
 import io.regionstore.client.Table;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.options.ParsingConverter;
+import io.regionstore.workload.Row;
 import io.regionstore.workload.TelemetryRows;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**
@@ -30,13 +36,32 @@ import picocli.CommandLine.Option;
  * is also the picocli mixin of its options.
  */
 final class QueryBenchmark {
-  private static final String FAMILY = "f";
-  private static final byte[] QUALIFIER = {'q'};
+  private static final String FAMILY = RegionStoreDriver.FAMILY;
+  private static final byte[] QUALIFIER = {};
   private static final long DAY_MICROS = TimeUnit.DAYS.toMicros(1);
   private static final String SPEED_MEMBER = "\"speed_kmh\":";
 
-  /** The times of one query. {@code violationCount} is the number of wrong results. */
-  record Result(String query, double firstMs, double medianMs, double maxMs, int violationCount) {}
+  /** A query of the benchmark. */
+  enum Query {
+    LATEST_ROWS,
+    GATEWAY_LATEST_ROWS,
+    OLD_GET,
+    VEHICLE_DAY,
+    EMPTY_TIME_RANGE,
+    FULL_SCAN,
+    DAY_SCAN,
+    DAY_AGGREGATE,
+    FULL_AGGREGATE,
+    COUNT;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+  }
+
+  @Mixin private QueryTimer timer = new QueryTimer();
+  @Mixin private GatewayArguments gateway = new GatewayArguments();
 
   @Option(
       names = "--table",
@@ -66,13 +91,23 @@ final class QueryBenchmark {
   private int readingsPerDay = 200;
 
   @Option(
-      names = "--repeats",
-      paramLabel = "N",
-      converter = ParsingConverter.ToCount.class,
-      description = "Runs of each query. Default: 9.")
-  private int repeatCount = 9;
+      names = "--queries",
+      paramLabel = "NAME",
+      split = ",",
+      description = "Some of: ${COMPLETION-CANDIDATES}. Default: all.")
+  private List<Query> queries = List.of(Query.values());
 
-  List<Result> runQueries(RegionStoreClient client) {
+  @Option(
+      names = "--fleet-table",
+      paramLabel = "NAME",
+      description =
+          "Load nothing, and time only the latest rows of the first vehicles in the table of a running 'bench fleet'.")
+  private @Nullable String fleetTableName;
+
+  List<QueryTimer.Result> runQueries(RegionStoreClient client) {
+    if (fleetTableName != null) {
+      return measureLatestRows(client.getTable(fleetTableName), fleetTableName, 0);
+    }
     client
         .getAdmin()
         .createTable(
@@ -115,79 +150,131 @@ final class QueryBenchmark {
     return speedSums;
   }
 
-  private List<Result> measureQueries(Table table, long[][] speedSums) {
+  private List<QueryTimer.Result> measureQueries(Table table, long[][] speedSums) {
+    var results =
+        new ArrayList<>(measureLatestRows(table, tableName, dayCount * readingsPerDay - 1));
     long rowsPerDay = (long) vehicleCount * readingsPerDay;
-    Scan latestRows = Scan.ALL.withReverseOrder().withSeriesLimit(1);
     Aggregation speeds =
         Aggregation.of(NumericColumn.ofJsonField(FAMILY, QUALIFIER, "speed_kmh"))
             .withSeriesGroups();
-    return List.of(
-        measureQuery(
-            "latest-rows", _ -> table.scanToList(latestRows), (_, rows) -> areLatestRows(rows)),
-        measureQuery(
-            "old-get",
-            day -> table.get(encodeKey(day, 0)),
-            (day, row) ->
-                row.isPresent()
-                    && isExpectedRow(row.get(), day % vehicleCount, day * readingsPerDay)),
-        measureQuery(
-            "vehicle-day",
-            day ->
-                fetchRows(table, Scan.forRange(encodeKey(day, 0), encodeKey(day, readingsPerDay))),
-            (_, count) -> count == readingsPerDay),
-        measureQuery(
-            "empty-time-range", _ -> fetchRows(table, selectDay(-1)), (_, count) -> count == 0),
-        measureQuery(
-            "full-scan",
-            _ -> fetchRows(table, Scan.ALL),
-            (_, count) -> count == rowsPerDay * dayCount),
-        measureQuery(
-            "day-scan", day -> fetchRows(table, selectDay(day)), (_, count) -> count == rowsPerDay),
-        measureQuery(
-            "day-aggregate",
-            day -> table.aggregate(selectDay(day), speeds),
-            (day, groups) -> Arrays.equals(listSums(groups), speedSums[day])),
-        measureQuery(
-            "count", _ -> table.countRows(Scan.ALL), (_, count) -> count == rowsPerDay * dayCount));
+    long[] totalSums =
+        IntStream.range(0, vehicleCount)
+            .mapToLong(vehicle -> Arrays.stream(speedSums).mapToLong(sums -> sums[vehicle]).sum())
+            .toArray();
+    measureQuery(
+        results,
+        Query.OLD_GET,
+        run -> table.get(encodeKey(run, run % readingsPerDay)),
+        (run, row) ->
+            row.isPresent()
+                && TelemetryRows.findReadingIndex(convertRow(row.get()), selectVehicle(run))
+                    == selectDay(run) * readingsPerDay + run % readingsPerDay);
+    measureScan(
+        results,
+        Query.VEHICLE_DAY,
+        table,
+        run -> Scan.forRange(encodeKey(run, 0), encodeKey(run, readingsPerDay)),
+        readingsPerDay);
+    measureScan(results, Query.EMPTY_TIME_RANGE, table, _ -> createDayScan(-1), 0);
+    measureScan(results, Query.FULL_SCAN, table, _ -> Scan.ALL, rowsPerDay * dayCount);
+    measureScan(results, Query.DAY_SCAN, table, run -> createDayScan(selectDay(run)), rowsPerDay);
+    measureQuery(
+        results,
+        Query.DAY_AGGREGATE,
+        run -> table.aggregate(createDayScan(selectDay(run)), speeds),
+        (run, groups) -> Arrays.equals(listSums(groups), speedSums[selectDay(run)]));
+    measureQuery(
+        results,
+        Query.FULL_AGGREGATE,
+        _ -> table.aggregate(Scan.ALL, speeds),
+        (_, groups) -> Arrays.equals(listSums(groups), totalSums));
+    measureQuery(
+        results,
+        Query.COUNT,
+        _ -> table.countRows(Scan.ALL),
+        (_, count) -> count == rowsPerDay * dayCount);
+    return results;
   }
 
-  /** Each run gives {@code query} and {@code isCorrect} a random day. The check is not timed. */
-  private <T> Result measureQuery(
-      String name, IntFunction<T> query, BiPredicate<Integer, T> isCorrect) {
-    var random = new SplittableRandom(name.hashCode());
-    double[] millis = new double[repeatCount];
-    int violationCount = 0;
-    for (int run = 0; run < repeatCount; run++) {
-      int day = random.nextInt(dayCount);
-      long startNanos = System.nanoTime();
-      T result = query.apply(day);
-      millis[run] = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos) / 1e3;
-      violationCount += isCorrect.test(day, result) ? 0 : 1;
+  /**
+   * Each vehicle's reading must be at least {@code minReadingIndex}, and that of any earlier run.
+   */
+  private List<QueryTimer.Result> measureLatestRows(Table table, String name, int minReadingIndex) {
+    var results = new ArrayList<QueryTimer.Result>();
+    byte[] endKey = TelemetryRows.encodeKey(vehicleCount, 0);
+    Scan scan = Scan.forRange(new byte[0], endKey).withReverseOrder().withSeriesLimit(1);
+    int[] readingIndexes = new int[vehicleCount];
+    Arrays.fill(readingIndexes, minReadingIndex);
+    measureQuery(
+        results,
+        Query.LATEST_ROWS,
+        _ -> table.scanToList(scan),
+        (_, rows) ->
+            checkLatestRows(
+                rows.stream().map(QueryBenchmark::convertRow).toList(), readingIndexes));
+    if (gateway.address != null) {
+      try (var sql = new GatewayQueries(gateway.address)) {
+        ByteString preparedQuery = sql.prepareLatestRows(name, FAMILY);
+        measureQuery(
+            results,
+            Query.GATEWAY_LATEST_ROWS,
+            _ -> sql.readLatestRows(preparedQuery, endKey),
+            (_, rows) -> checkLatestRows(rows, readingIndexes));
+      }
     }
-    double firstMillis = millis[0];
-    Arrays.sort(millis);
-    return new Result(
-        name, firstMillis, millis[repeatCount / 2], millis[repeatCount - 1], violationCount);
+    return results;
   }
 
-  /** Returns a key of the vehicle that is read for {@code day}. */
-  private byte[] encodeKey(int day, int indexInDay) {
-    return TelemetryRows.encodeKey(day % vehicleCount, day * readingsPerDay + indexInDay);
+  private void measureScan(
+      List<QueryTimer.Result> results,
+      Query query,
+      Table table,
+      IntFunction<Scan> scan,
+      long expectedRowCount) {
+    measureQuery(
+        results,
+        query,
+        run -> table.scanToStream(scan.apply(run)).count(),
+        (_, count) -> count == expectedRowCount);
   }
 
-  private boolean areLatestRows(List<Row> rows) {
-    return rows.size() == vehicleCount
-        && IntStream.range(0, vehicleCount)
-            .allMatch(
-                vehicle ->
-                    isExpectedRow(
-                        rows.reversed().get(vehicle), vehicle, dayCount * readingsPerDay - 1));
+  private <T> void measureQuery(
+      List<QueryTimer.Result> results,
+      Query query,
+      IntFunction<T> action,
+      BiPredicate<Integer, T> isCorrect) {
+    if (queries.contains(query)) {
+      results.add(timer.measureQuery(query.toString(), action, isCorrect));
+    }
   }
 
-  private static boolean isExpectedRow(Row row, int vehicle, int readingIndex) {
-    var expectedRow = TelemetryRows.createRow(vehicle, readingIndex);
-    return Arrays.equals(row.getKey(), expectedRow.key())
-        && Arrays.equals(row.getCells().getFirst().value(), expectedRow.values().getFirst());
+  private int selectDay(int run) {
+    return new SplittableRandom(run).nextInt(dayCount);
+  }
+
+  private int selectVehicle(int run) {
+    return new SplittableRandom(~run).nextInt(vehicleCount);
+  }
+
+  /** Returns a key of the vehicle and day of {@code run}. */
+  private byte[] encodeKey(int run, int indexInDay) {
+    return TelemetryRows.encodeKey(
+        selectVehicle(run), selectDay(run) * readingsPerDay + indexInDay);
+  }
+
+  /** Returns whether no vehicle's reading is wrong or below its index, and raises the indexes. */
+  private boolean checkLatestRows(List<Row> rows, int[] readingIndexes) {
+    boolean isCorrect = rows.size() == vehicleCount;
+    for (int vehicle = 0; vehicle < vehicleCount && isCorrect; vehicle++) {
+      int readingIndex = TelemetryRows.findReadingIndex(rows.reversed().get(vehicle), vehicle);
+      isCorrect = readingIndex >= readingIndexes[vehicle];
+      readingIndexes[vehicle] = Math.max(readingIndexes[vehicle], readingIndex);
+    }
+    return isCorrect;
+  }
+
+  private static Row convertRow(io.regionstore.client.Row row) {
+    return new Row(row.getKey(), row.getCells().stream().map(Cell::value).toList());
   }
 
   private static long[] listSums(List<AggregateGroup> groups) {
@@ -200,11 +287,7 @@ final class QueryBenchmark {
     return speed.movePointRight(1).longValueExact();
   }
 
-  private static long fetchRows(Table table, Scan scan) {
-    return table.scanToStream(scan).count();
-  }
-
-  private static Scan selectDay(int day) {
+  private static Scan createDayScan(int day) {
     return Scan.ALL.withSelection(
         Selection.NEWEST.withTimeRange((day + 1) * DAY_MICROS, (day + 2) * DAY_MICROS));
   }

@@ -12,6 +12,16 @@ public final class TelemetryRows {
     return FORMAT.createRow(Positions.pack(vehicle, readingIndex));
   }
 
+  /** Returns the index of the reading that {@code row} is of {@code vehicle}, or else -1. */
+  public static int findReadingIndex(Row row, int vehicle) {
+    long position = FORMAT.decodeKey(row.key());
+    return position != Positions.INVALID
+            && Positions.getSeries(position) == vehicle
+            && FORMAT.createValueCheck(vehicle).acceptsValues(position, row.values())
+        ? Positions.getSequence(position)
+        : -1;
+  }
+
   public static byte[] encodeKey(int vehicle, int readingIndex) {
     return FORMAT.encodeKey(Positions.pack(vehicle, readingIndex));
   }
