@@ -28,7 +28,7 @@ final class ColumnarWriter {
   private static final int MIN_ROW_COUNT = 4;
 
   /** A read decodes all keys of a block, and the differences that precede its row. */
-  private static final int MAX_ROW_COUNT = 256;
+  private static final int MAX_ROW_COUNT = 128;
 
   /** A columnar block has at most the content of this many blocks in the row format. */
   private static final int MAX_BLOCK_FACTOR = 6;
