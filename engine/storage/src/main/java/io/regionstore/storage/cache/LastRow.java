@@ -20,6 +20,6 @@ public record LastRow(long fileStartOffset, byte[] endKey, byte[] key, byte[] va
 
   @Override
   public long getSizeBytes() {
-    return OBJECT_BYTES + endKey.length + key.length + value.length;
+    return (long) OBJECT_BYTES + endKey.length + key.length + value.length;
   }
 }
