@@ -47,7 +47,7 @@ public abstract sealed class NumberSyntax<S> permits JsonSyntax, NumberSyntax.De
 
     @Override
     @Nullable Boolean skipField(Boolean hasNumber, TokenDecoder token) {
-      return !hasNumber && token.getType() == FieldType.DECIMAL ? Boolean.TRUE : null;
+      return (!hasNumber && token.getType() == FieldType.DECIMAL) ? Boolean.TRUE : null;
     }
 
     @Override
