@@ -1,8 +1,10 @@
 package io.regionstore.client;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.regionstore.client.internal.core.Arguments;
 import io.regionstore.protocol.ChangeCursor;
+import io.regionstore.protocol.ChangeCursors;
 import io.regionstore.protocol.ChangeKeys;
 import io.regionstore.protocol.ChangeTokenContent;
 import io.regionstore.protocol.KeyRange;
@@ -10,6 +12,7 @@ import io.regionstore.runtime.ErrorCode;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
@@ -56,7 +59,7 @@ public final class ChangeToken {
   /** Returns a position at or below which every change of the key range precedes this token. */
   public long getWatermark() {
     return content.getCursorsList().stream()
-        .mapToLong(cursor -> ChangeKeys.getPosition(cursor.getNextChangeKey()) - 1)
+        .mapToLong(ChangeKeys::getWatermark)
         .min()
         .orElseThrow();
   }
@@ -67,17 +70,35 @@ public final class ChangeToken {
    */
   public ChangeToken withRange(byte[] startKey, byte[] endKey) {
     KeyRange range = Arguments.copyRange(startKey, endKey);
-    ChangeTokenContent.Builder narrowed = content.toBuilder().clearCursors();
-    for (ChangeCursor cursor : content.getCursorsList()) {
-      KeyRange part = range.intersect(KeyRange.of(cursor));
-      if (!part.isEmpty()) {
-        narrowed.addCursors(cursor.toBuilder().setStartKey(part.start()).setEndKey(part.end()));
-      }
-    }
-    if (narrowed.getCursorsCount() == 0) {
+    List<ChangeCursor> cursors = ChangeCursors.narrowCursors(content.getCursorsList(), range);
+    if (cursors.isEmpty()) {
       throw new InvalidRequestException("the change token has no key in " + range);
     }
-    return new ChangeToken(narrowed.build());
+    return withCursors(cursors);
+  }
+
+  /**
+   * Returns the point of this stream and key range that precedes every change at or above {@code
+   * position}, which is a time in microseconds.
+   */
+  public ChangeToken withStartPosition(long position) {
+    return withCursors(
+        List.of(
+            ChangeCursor.newBuilder()
+                .setStartKey(ByteString.copyFrom(getStartKey()))
+                .setEndKey(ByteString.copyFrom(getEndKey()))
+                .setNextChangeKey(ChangeKeys.createFirstKey(Math.max(1, position)))
+                .build()));
+  }
+
+  /** {@code cursors} are adjacent, in key order. */
+  @InternalApi
+  public ChangeToken withCursors(Iterable<ChangeCursor> cursors) {
+    return new ChangeToken(
+        content.toBuilder()
+            .clearCursors()
+            .addAllCursors(ChangeCursors.coalesceCursors(cursors))
+            .build());
   }
 
   /** Returns the content and its CRC32C in URL-safe Base64. */
@@ -96,8 +117,17 @@ public final class ChangeToken {
   }
 
   private boolean hasValidCursors() {
-    return content.getCursorsCount() > 0
-        && content.getCursorsList().stream()
-            .allMatch(cursor -> ChangeKeys.isValid(cursor.getNextChangeKey()));
+    ByteString expectedStartKey = null;
+    for (ChangeCursor cursor : content.getCursorsList()) {
+      if (!ChangeKeys.isValid(cursor.getNextChangeKey())
+          || cursor.hasCopyKey()
+          || KeyRange.of(cursor).isEmpty()
+          || (expectedStartKey != null
+              && (expectedStartKey.isEmpty() || !expectedStartKey.equals(cursor.getStartKey())))) {
+        return false;
+      }
+      expectedStartKey = cursor.getEndKey();
+    }
+    return expectedStartKey != null;
   }
 }

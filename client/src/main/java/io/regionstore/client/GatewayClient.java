@@ -30,6 +30,9 @@ public interface GatewayClient extends AutoCloseable {
   /** Returns a reader with the deadline of {@code table}, which must belong to this client. */
   RowSetReader createRowSetReader(AsyncTable table);
 
+  /** As {@link #createRowSetReader}. It requests up to {@code maxPageCount} large pages at once. */
+  ChangePageReader createChangePageReader(AsyncTable table, ChangeToken token, int maxPageCount);
+
   /**
    * Returns the estimated heap of all outstanding operations. It includes cancelled ones until they
    * have left their queues.

@@ -32,6 +32,7 @@ import io.regionstore.client.internal.routing.ClientContext;
 import io.regionstore.client.internal.routing.SharedLocationCache;
 import io.regionstore.client.internal.routing.TableRouter;
 import io.regionstore.client.internal.scan.AggregateCursor;
+import io.regionstore.client.internal.scan.ChangeFetcher;
 import io.regionstore.client.internal.scan.ChangePoller;
 import io.regionstore.client.internal.scan.MultiGet;
 import io.regionstore.client.internal.scan.MultiScan;
@@ -44,8 +45,8 @@ import io.regionstore.client.internal.write.BufferedBulkWriter;
 import io.regionstore.client.internal.write.RangeDeletion;
 import io.regionstore.client.internal.write.TableWriter;
 import io.regionstore.client.internal.write.UpdateOperation;
+import io.regionstore.protocol.ChangeQuery;
 import io.regionstore.protocol.KeyRange;
-import io.regionstore.protocol.ReadChangesRequest;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -63,6 +64,7 @@ final class DefaultAsyncTable implements AsyncTable {
   private final TableRouter router;
   private final TableReader tableReader;
   private final TableWriter writer;
+  private final ChangeFetcher changeFetcher;
   private final CallerScope tableScope;
 
   DefaultAsyncTable(TableRouter router, BlockingCaller caller) {
@@ -71,6 +73,7 @@ final class DefaultAsyncTable implements AsyncTable {
     this.router = router;
     this.tableReader = new TableReader(router);
     this.writer = new TableWriter(router);
+    this.changeFetcher = new ChangeFetcher(router);
     this.tableScope = CallerScope.createScope(router.identity, WriteSheddingPolicy.NEVER);
   }
 
@@ -80,6 +83,7 @@ final class DefaultAsyncTable implements AsyncTable {
     this.router = table.router;
     this.tableReader = table.tableReader;
     this.writer = table.writer;
+    this.changeFetcher = table.changeFetcher;
     this.tableScope = tableScope;
   }
 
@@ -223,25 +227,31 @@ final class DefaultAsyncTable implements AsyncTable {
 
   @Override
   public CompletableFuture<ChangeToken> getOldestChangeToken(byte[] startKey, byte[] endKey) {
-    return seekChangeToken(startKey, endKey, ReadChangesRequest.Mode.SEEK_OLDEST);
+    return seekChangeToken(startKey, endKey, ChangeQuery.Mode.SEEK_OLDEST);
   }
 
   @Override
   public CompletableFuture<ChangeToken> getLatestChangeToken(byte[] startKey, byte[] endKey) {
-    return seekChangeToken(startKey, endKey, ReadChangesRequest.Mode.SEEK_LATEST);
+    return seekChangeToken(startKey, endKey, ChangeQuery.Mode.SEEK_LATEST);
   }
 
   @Override
   public ChangeReader newChangeReader(ChangeToken token) {
-    return new ChangePoller(router, token.content, ReadChangesRequest.Mode.READ, tableScope);
+    return createChangePoller(token, ChangePoller.DEFAULT_MAX_PAGE_COUNT);
+  }
+
+  ChangePoller createChangePoller(ChangeToken token, int maxPageCount) {
+    return new ChangePoller(
+        changeFetcher, token.content, ChangeQuery.Mode.READ, maxPageCount, tableScope);
   }
 
   private CompletableFuture<ChangeToken> seekChangeToken(
-      byte[] startKey, byte[] endKey, ReadChangesRequest.Mode mode) {
+      byte[] startKey, byte[] endKey, ChangeQuery.Mode mode) {
     return Futures.invoke(
         () -> {
           KeyRange range = Arguments.copyRange(startKey, endKey);
-          return submitOperation(0, scope -> ChangePoller.seekToken(router, range, mode, scope));
+          return submitOperation(
+              0, scope -> ChangePoller.seekToken(changeFetcher, range, mode, scope));
         });
   }
 

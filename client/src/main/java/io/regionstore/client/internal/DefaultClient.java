@@ -3,6 +3,8 @@ package io.regionstore.client.internal;
 import io.regionstore.client.Admin;
 import io.regionstore.client.AsyncAdmin;
 import io.regionstore.client.AsyncTable;
+import io.regionstore.client.ChangePageReader;
+import io.regionstore.client.ChangeToken;
 import io.regionstore.client.ClientOptions;
 import io.regionstore.client.GatewayClient;
 import io.regionstore.client.OperatorClient;
@@ -107,6 +109,12 @@ public final class DefaultClient implements GatewayClient, OperatorClient {
   @Override
   public RowSetReader createRowSetReader(AsyncTable table) {
     return ((DefaultAsyncTable) table).createRowSetReader();
+  }
+
+  @Override
+  public ChangePageReader createChangePageReader(
+      AsyncTable table, ChangeToken token, int maxPageCount) {
+    return ((DefaultAsyncTable) table).createChangePoller(token, maxPageCount);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.regionstore.protocol;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 
 /**
@@ -20,6 +21,17 @@ public final class ChangeKeys {
   /** Returns the lowest key of {@code position}, which is not negative. */
   public static ByteString createFirstKey(long position) {
     return ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(0, position));
+  }
+
+  /** Returns the lowest key above that of a change. */
+  public static ByteString createKeyAfter(long position, byte[] rowKey) {
+    return UnsafeByteOperations.unsafeWrap(
+        ByteBuffer.allocate(Long.BYTES + rowKey.length + 1).putLong(position).put(rowKey).array());
+  }
+
+  /** Returns the position at or below which every change precedes {@code cursor}. */
+  public static long getWatermark(ChangeCursor cursor) {
+    return getPosition(cursor.getNextChangeKey()) - 1;
   }
 
   public static boolean isValid(ByteString changeKey) {

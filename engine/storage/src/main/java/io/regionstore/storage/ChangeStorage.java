@@ -80,8 +80,16 @@ public final class ChangeStorage {
     while (rows.hasRemaining()) {
       Slice changeKey = readField(rows);
       Slice delta = readField(rows);
-      if (page.containsRow(changeKey)) {
-        page.addRowChange(changeKey, delta);
+      page.addFileRow(changeKey, delta);
+    }
+  }
+
+  /** Ends {@code page} before the first change that only one of {@code files} may have. */
+  public static void endBeforeFiles(List<ChangeFile> files, ChangePage page) {
+    long firstPosition = ChangeKeys.getPosition(page.getStartKey());
+    for (ChangeFile file : files) {
+      if (file.getMaxPosition() >= firstPosition) {
+        page.endBefore(ChangeKeys.createFirstKey(file.getMinPosition()));
       }
     }
   }

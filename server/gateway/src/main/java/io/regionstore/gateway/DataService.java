@@ -8,6 +8,8 @@ import com.google.bigtable.v2.CheckAndMutateRowRequest;
 import com.google.bigtable.v2.CheckAndMutateRowResponse;
 import com.google.bigtable.v2.ExecuteQueryRequest;
 import com.google.bigtable.v2.ExecuteQueryResponse;
+import com.google.bigtable.v2.GenerateInitialChangeStreamPartitionsRequest;
+import com.google.bigtable.v2.GenerateInitialChangeStreamPartitionsResponse;
 import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.MutateRowResponse;
 import com.google.bigtable.v2.MutateRowsRequest;
@@ -17,6 +19,8 @@ import com.google.bigtable.v2.PingAndWarmResponse;
 import com.google.bigtable.v2.PrepareQueryRequest;
 import com.google.bigtable.v2.PrepareQueryResponse;
 import com.google.bigtable.v2.ProtoSchema;
+import com.google.bigtable.v2.ReadChangeStreamRequest;
+import com.google.bigtable.v2.ReadChangeStreamResponse;
 import com.google.bigtable.v2.ReadModifyWriteRowRequest;
 import com.google.bigtable.v2.ReadModifyWriteRowResponse;
 import com.google.bigtable.v2.ReadRowsRequest;
@@ -33,6 +37,7 @@ import io.regionstore.client.AsyncTable;
 import io.regionstore.client.Condition;
 import io.regionstore.client.GatewayClient;
 import io.regionstore.client.RowMutation;
+import io.regionstore.protocol.KeyRange;
 import io.regionstore.runtime.Futures;
 import java.util.concurrent.CompletableFuture;
 
@@ -173,6 +178,44 @@ final class DataService extends BigtableGrpc.BigtableImplBase {
                   admin -> admin.listRegions(ResourceNames.parseTableName(request.getTableName())))
               .thenApply(DataMessages::encodeSamples);
         });
+  }
+
+  @Override
+  public void generateInitialChangeStreamPartitions(
+      GenerateInitialChangeStreamPartitionsRequest request,
+      StreamObserver<GenerateInitialChangeStreamPartitionsResponse> observer) {
+    Calls.sendResponses(
+        observer,
+        () ->
+            Calls.callAdmin(
+                    client,
+                    admin ->
+                        admin.listRegions(ResourceNames.parseTableName(request.getTableName())))
+                .thenApply(
+                    regions ->
+                        regions.stream()
+                            .map(region -> KeyRange.copyOf(region.startKey(), region.endKey()))
+                            .map(
+                                range ->
+                                    GenerateInitialChangeStreamPartitionsResponse.newBuilder()
+                                        .setPartition(ChangeStreamMessages.encodePartition(range))
+                                        .build())
+                            .toList()));
+  }
+
+  @Override
+  public void readChangeStream(
+      ReadChangeStreamRequest request, StreamObserver<ReadChangeStreamResponse> observer) {
+    try {
+      ReadChangeStreamCall.startCall(
+          client,
+          getTable(request.getTableName()),
+          readResources,
+          request,
+          (ServerCallStreamObserver<ReadChangeStreamResponse>) observer);
+    } catch (RuntimeException failure) {
+      Calls.sendFailure(observer, failure);
+    }
   }
 
   @Override

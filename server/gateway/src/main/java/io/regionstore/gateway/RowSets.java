@@ -51,7 +51,7 @@ final class RowSets {
   }
 
   /** An empty bound is unbounded, whether it is open or closed. */
-  private static KeyRange convertRange(RowRange range) {
+  static KeyRange convertRange(RowRange range) {
     ByteString start =
         range.hasStartKeyOpen() ? range.getStartKeyOpen() : range.getStartKeyClosed();
     ByteString end = range.hasEndKeyClosed() ? range.getEndKeyClosed() : range.getEndKeyOpen();

@@ -15,6 +15,10 @@ import com.google.bigtable.admin.v2.ListTablesRequest;
 import com.google.bigtable.admin.v2.ListTablesResponse;
 import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
 import com.google.bigtable.admin.v2.Table;
+import com.google.bigtable.admin.v2.UpdateTableMetadata;
+import com.google.bigtable.admin.v2.UpdateTableRequest;
+import com.google.longrunning.Operation;
+import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import io.grpc.MethodDescriptor;
@@ -40,7 +44,7 @@ final class TableAdminService extends BigtableTableAdminGrpc.BigtableTableAdminI
   private static final String CONSISTENCY_TOKEN_PREFIX = "consistent:";
 
   private static final Set<String> CHANGE_METHOD_NAMES =
-      Set.of("CreateTable", "ModifyColumnFamilies", "DropRowRange", "DeleteTable");
+      Set.of("CreateTable", "UpdateTable", "ModifyColumnFamilies", "DropRowRange", "DeleteTable");
 
   private final GatewayClient client;
 
@@ -80,6 +84,31 @@ final class TableAdminService extends BigtableTableAdminGrpc.BigtableTableAdminI
         observer,
         request.getName(),
         (admin, tableName) -> admin.alterTable(tableName, TableMessages.decodeChanges(request)));
+  }
+
+  /** The operation has completed when it is returned. */
+  @Override
+  public void updateTable(UpdateTableRequest request, StreamObserver<Operation> observer) {
+    String resourceName = request.getTable().getName();
+    Calls.sendResponse(
+        observer,
+        () ->
+            Calls.callAdmin(
+                    client,
+                    admin ->
+                        admin.alterTable(
+                            ResourceNames.parseTableName(resourceName),
+                            List.of(TableMessages.decodeUpdate(request))))
+                .thenApply(
+                    table ->
+                        Operation.newBuilder()
+                            .setName("operations/" + resourceName + "/update")
+                            .setDone(true)
+                            .setMetadata(
+                                Any.pack(
+                                    UpdateTableMetadata.newBuilder().setName(resourceName).build()))
+                            .setResponse(Any.pack(TableMessages.encodeTable(resourceName, table)))
+                            .build()));
   }
 
   @Override

@@ -9,6 +9,7 @@ import com.google.bigtable.admin.v2.ListTablesResponse;
 import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
 import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest.Modification;
 import com.google.bigtable.admin.v2.Table;
+import com.google.bigtable.admin.v2.UpdateTableRequest;
 import io.regionstore.client.FamilyDefinition;
 import io.regionstore.client.Retention;
 import io.regionstore.client.TableChange;
@@ -28,7 +29,7 @@ final class TableMessages {
 
   static TableDefinition decodeTable(String tableName, Table table) {
     Statuses.checkSupported(!table.getDeletionProtection(), "deletion protection");
-    Statuses.checkSupported(!table.hasChangeStreamConfig(), "a change stream");
+
     Statuses.checkSupported(!table.hasAutomatedBackupPolicy(), "an automated backup policy");
     Statuses.checkSupported(!table.hasRowKeySchema(), "a row key schema");
     boolean hasMicros = table.getGranularityValue() == MICROS_GRANULARITY;
@@ -42,7 +43,9 @@ final class TableMessages {
                     family ->
                         new FamilyDefinition(family.getKey(), decodeFamily(family.getValue())))
                 .toList();
-    var definition = new TableDefinition(tableName, families, 0, 0);
+    var definition =
+        new TableDefinition(tableName, families, 0, 0)
+            .withChangeRetention(decodeChangeRetention(table));
     return hasMicros ? definition : definition.withMillisecondTimestamps();
   }
 
@@ -50,6 +53,13 @@ final class TableMessages {
     Table.Builder table = Table.newBuilder().setName(resourceName);
     if (definition.hasMillisecondTimestamps()) {
       table.setGranularity(Table.TimestampGranularity.MILLIS);
+    }
+    if (!definition.changeRetention().isZero()) {
+      table
+          .getChangeStreamConfigBuilder()
+          .getRetentionPeriodBuilder()
+          .setSeconds(definition.changeRetention().toSeconds())
+          .setNanos(definition.changeRetention().toNanosPart());
     }
     for (FamilyDefinition family : definition.families()) {
       table.putColumnFamilies(
@@ -83,6 +93,24 @@ final class TableMessages {
   static List<TableChange> decodeChanges(ModifyColumnFamiliesRequest request) {
     checkArgument(request.getModificationsCount() > 0, "modifications is empty");
     return request.getModificationsList().stream().map(TableMessages::decodeChange).toList();
+  }
+
+  /** A table without {@code change_stream_config} disables the stream. */
+  static TableChange decodeUpdate(UpdateTableRequest request) {
+    List<String> paths = request.getUpdateMask().getPathsList();
+    checkArgument(!paths.isEmpty(), "update_mask is empty");
+    Statuses.checkSupported(
+        List.of("change_stream_config", "change_stream_config.retention_period").containsAll(paths),
+        "an update of a field other than change_stream_config");
+    return new TableChange.SetChangeRetention(decodeChangeRetention(request.getTable()));
+  }
+
+  private static Duration decodeChangeRetention(Table table) {
+    var period = table.getChangeStreamConfig().getRetentionPeriod();
+    checkArgument(
+        !table.hasChangeStreamConfig() || period.getSeconds() > 0,
+        "change_stream_config.retention_period must be from 1 minute to 30 days");
+    return Duration.ofSeconds(Math.min(Integer.MAX_VALUE, period.getSeconds()), period.getNanos());
   }
 
   private static TableChange decodeChange(Modification modification) {

@@ -64,7 +64,9 @@ class JavaClientChecks {
     var listener = new SummaryGeneratingListener();
     var request =
         LauncherDiscoveryRequestBuilder.request()
-            .selectors(DiscoverySelectors.selectClass(JavaClientChecks.class))
+            .selectors(
+                DiscoverySelectors.selectClass(JavaClientChecks.class),
+                DiscoverySelectors.selectClass(ChangeStreamChecks.class))
             .filters(EngineFilter.includeEngines("junit-jupiter"));
     LauncherFactory.create().execute(request.build(), listener);
     listener
@@ -75,6 +77,14 @@ class JavaClientChecks {
                 && listener.getSummary().getTotalFailureCount() == 0
             ? 0
             : 1);
+  }
+
+  static BigtableDataClient getDataClient() {
+    return data;
+  }
+
+  static BigtableTableAdminClient getAdminClient() {
+    return admin;
   }
 
   @BeforeEach

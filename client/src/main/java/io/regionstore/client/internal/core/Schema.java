@@ -45,6 +45,10 @@ public final class Schema {
     }
   }
 
+  public TableSchema getMessage() {
+    return message;
+  }
+
   public long getTableId() {
     return message.getTableId();
   }

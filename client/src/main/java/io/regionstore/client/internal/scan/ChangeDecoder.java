@@ -1,26 +1,35 @@
 package io.regionstore.client.internal.scan;
 
+import com.google.protobuf.ByteString;
 import io.regionstore.client.Cell;
 import io.regionstore.client.Change;
 import io.regionstore.client.internal.core.Schema;
-import io.regionstore.protocol.ChangeRecord;
 import io.regionstore.protocol.MutationCursor;
+import io.regionstore.protocol.PackedChanges;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 
 /** Converts the changes of a response to the classes of the public API. */
-final class ChangeDecoder {
+public final class ChangeDecoder {
   private ChangeDecoder() {}
 
-  static Change decodeChange(ChangeRecord change, Schema schema) {
-    byte[] key = change.getKey().toByteArray();
-    if (change.hasDeletedRangeEndKey()) {
-      return new Change.RangeDelete(
-          change.getPosition(), key, change.getDeletedRangeEndKey().toByteArray());
+  public static List<Change> decodeChanges(ByteString packedChanges, Schema schema) {
+    var changes = new ArrayList<Change>();
+    for (var packed = new PackedChanges(packedChanges); packed.advance(); ) {
+      changes.add(decodeChange(packed, schema));
+    }
+    return changes;
+  }
+
+  private static Change decodeChange(PackedChanges change, Schema schema) {
+    byte[] key = change.copyKey();
+    if (change.isRangeDelete()) {
+      return new Change.RangeDelete(change.getPosition(), key, change.copyEndKey());
     }
     var mutations = new ArrayList<Change.Mutation>(1);
     var cursor = new MutationCursor();
-    cursor.reset(change.getMutations().toByteArray(), 0, change.getMutations().size());
+    change.resetMutationCursor(cursor);
     while (cursor.advance()) {
       switch (cursor.getType()) {
         case SET_CELL ->

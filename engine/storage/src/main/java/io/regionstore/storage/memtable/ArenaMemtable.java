@@ -79,6 +79,7 @@ public final class ArenaMemtable implements Memtable {
   private final Canonicalizer canonicalizer = new Canonicalizer();
   private final Slice entryKey = new Slice();
   private final Slice entryValue = new Slice();
+  private long lastCreatedRecord = NULL_ADDRESS;
 
   public ArenaMemtable(ChunkPool pool) {
     arena = new Arena(pool);
@@ -103,21 +104,20 @@ public final class ArenaMemtable implements Memtable {
       tableId = schema.getTableId();
       entryKey.set(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
       entryValue.set(entry.getArray(), entry.getMutationsOffset(), entry.getMutationsLength());
-      if (ChangeHeaders.hasHeader(entry)) {
+      boolean isChange = ChangeHeaders.hasHeader(entry);
+      if (isChange) {
         entryValue.set(
             entry.getArray(),
             entry.getMutationsOffset() + ChangeHeaders.HEADER_BYTES,
             entry.getMutationsLength() - ChangeHeaders.HEADER_BYTES);
-        changes.addChange(
-            ChangeHeaders.getPosition(entry),
-            ChangeHeaders.getStreamId(entry),
-            entryKey,
-            entryValue);
       }
       minRetentionVersion =
           Math.min(minRetentionVersion, RetentionVersions.getEarliest(entryValue));
       updateMaxTimestamp(entryValue);
       addDelta(entryKey, canonicalizer.canonicalize(entryValue), lsn, schema);
+      if (isChange) {
+        changes.addChange(entry, storeChangeMutations(entryValue));
+      }
       if (entry.getArray().length > LargeRowMemory.MAX_SMALL_ROW_BYTES) {
         clearScratchState();
       }
@@ -224,6 +224,13 @@ public final class ArenaMemtable implements Memtable {
       throw new IllegalStateException(
           "the memtable has been released: referenceCount=" + referenceCount);
     }
+  }
+
+  /** Shares the bytes of the record that was just created, unless a later write may free them. */
+  private long storeChangeMutations(Slice mutations) {
+    return !isLarge(mutations) && getBytes(lastCreatedRecord).compareTo(mutations) == 0
+        ? lastCreatedRecord + HEADER_BYTES
+        : arena.allocateSlice(0, mutations);
   }
 
   private void updateMaxTimestamp(Slice mutations) {
@@ -358,6 +365,7 @@ public final class ArenaMemtable implements Memtable {
     arena.setLong(record, olderRecord);
     arena.setLong(record + LSN_OFFSET, lsn);
     arena.setInt(record + UNMERGED_COUNT_OFFSET, unmergedCount);
+    lastCreatedRecord = record;
     return record;
   }
 

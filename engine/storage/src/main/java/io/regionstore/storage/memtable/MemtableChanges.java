@@ -4,12 +4,15 @@ import com.google.protobuf.ByteString;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.ChangeKeys;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.PackedChanges;
 import io.regionstore.protocol.PackedMutations;
 import io.regionstore.protocol.RangeIndex;
+import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.storage.read.SourceCursor;
 import io.regionstore.storage.read.SourceCursor.Step;
 import io.regionstore.storage.read.ValueSink;
 import io.regionstore.storage.row.Bytes;
+import io.regionstore.storage.row.ChangeHeaders;
 import io.regionstore.storage.row.Slice;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -18,21 +21,22 @@ import java.util.Map;
 import java.util.stream.LongStream;
 
 /**
- * The changes of one memtable, sorted by {@link ChangeKeys change key}. Each is a row of a change
- * file: its delta is one cell, whose timestamp is the stream id and whose value is the change's
- * mutations.
+ * The changes of one memtable, sorted by {@link ChangeKeys change key}. In a change file, each is a
+ * row of one cell, whose timestamp is the stream id, whose qualifier is the source position of a
+ * replicated change, and whose value is the change's mutations.
  *
  * <pre>
- * record = deltaAddress:8 length:4 changeKey
+ * record = mutationsAddress:8 sourcePosition:8 streamId:4 length:4 changeKey
  * </pre>
  */
 public final class MemtableChanges {
   public static final int FAMILY_ID = 1;
-  private static final int KEY_OFFSET = Long.BYTES;
+  private static final int SOURCE_POSITION_OFFSET = 8;
+  private static final int STREAM_ID_OFFSET = 16;
+  private static final int KEY_OFFSET = 20;
   private static final int INITIAL_CAPACITY = 16;
 
   private final Arena arena;
-  private final ByteWriter buffer = new ByteWriter(0);
   private long[] records = new long[0];
   private int recordCount;
   private long maxPosition;
@@ -41,15 +45,26 @@ public final class MemtableChanges {
     this.arena = arena;
   }
 
-  void addChange(long position, int streamId, Slice rowKey, Slice mutations) {
-    buffer.truncate(0);
-    PackedMutations.writeSetCellHeader(
-        buffer, FAMILY_ID, Bytes.EMPTY, streamId, mutations.getLength());
-    long delta = allocateAfterBuffer(0, mutations);
-    buffer.truncate(0);
-    buffer.writeLong(position);
-    long record = allocateAfterBuffer(KEY_OFFSET, rowKey);
-    arena.setLong(record, delta);
+  /**
+   * Adds the current entry, which has a {@link ChangeHeaders header}. {@code mutationsAddress} is
+   * that of a slice of the arena that is never freed.
+   */
+  void addChange(RowEntryCursor entry, long mutationsAddress) {
+    long position = ChangeHeaders.getPosition(entry);
+    int keyLength = ChangeKeys.ROW_KEY_OFFSET + entry.getKeyLength();
+    int keyOffset = KEY_OFFSET + Integer.BYTES;
+    long record = arena.allocate(keyOffset + keyLength);
+    arena.setLong(record, mutationsAddress);
+    arena.setLong(record + SOURCE_POSITION_OFFSET, ChangeHeaders.getSourcePosition(entry));
+    arena.setInt(record + STREAM_ID_OFFSET, ChangeHeaders.getStreamId(entry));
+    arena.setInt(record + KEY_OFFSET, keyLength);
+    arena.setLong(record + keyOffset, position);
+    System.arraycopy(
+        entry.getArray(),
+        entry.getKeyOffset(),
+        arena.getChunk(record),
+        Arena.getOffset(record + keyOffset) + ChangeKeys.ROW_KEY_OFFSET,
+        entry.getKeyLength());
     if (recordCount == records.length) {
       records = Arrays.copyOf(records, Math.max(INITIAL_CAPACITY, 2 * recordCount));
     }
@@ -103,26 +118,6 @@ public final class MemtableChanges {
     return cursors;
   }
 
-  /**
-   * Stores the content of {@link #buffer} and {@code suffix} as one slice, after {@code
-   * headerBytes}.
-   */
-  private long allocateAfterBuffer(int headerBytes, Slice suffix) {
-    int length = buffer.getLength() + suffix.getLength();
-    long address = arena.allocate(headerBytes + Integer.BYTES + length);
-    arena.setInt(address + headerBytes, length);
-    byte[] chunk = arena.getChunk(address);
-    int offset = Arena.getOffset(address) + headerBytes + Integer.BYTES;
-    System.arraycopy(buffer.getArray(), 0, chunk, offset, buffer.getLength());
-    System.arraycopy(
-        suffix.getArray(),
-        suffix.getOffset(),
-        chunk,
-        offset + buffer.getLength(),
-        suffix.getLength());
-    return address;
-  }
-
   /** Returns the index of the first record at or above {@code changeKey}. */
   private int findIndex(Slice changeKey) {
     int lowIndex = 0;
@@ -147,6 +142,7 @@ public final class MemtableChanges {
   public final class Cursor extends SourceCursor {
     private final long[] selectedRecords;
     private final int endIndex;
+    private final ByteWriter delta = new ByteWriter(0);
     private int index;
 
     private Cursor(long[] selectedRecords, int startIndex, int endIndex) {
@@ -173,14 +169,35 @@ public final class MemtableChanges {
       return Step.ENTRY;
     }
 
-    public Slice readDelta() {
-      arena.readSlice(arena.getLong(selectedRecords[index]), value);
-      return value;
+    /** Returns a view that does not move with this cursor. */
+    public Slice readMutations() {
+      var mutations = new Slice();
+      arena.readSlice(arena.getLong(selectedRecords[index]), mutations);
+      return mutations;
+    }
+
+    public int getStreamId() {
+      return arena.getInt(selectedRecords[index] + STREAM_ID_OFFSET);
+    }
+
+    public long getSourcePosition() {
+      return arena.getLong(selectedRecords[index] + SOURCE_POSITION_OFFSET);
     }
 
     @Override
     public void emitValues(ValueSink sink) {
-      sink.addOlderValue(readDelta(), null);
+      Slice mutations = readMutations();
+      byte[] qualifier = Bytes.EMPTY;
+      if (getSourcePosition() != PackedChanges.NO_SOURCE_POSITION) {
+        qualifier = new byte[Long.BYTES];
+        Bytes.setLong(qualifier, 0, getSourcePosition());
+      }
+      delta.truncate(0);
+      PackedMutations.writeSetCellHeader(
+          delta, FAMILY_ID, qualifier, getStreamId(), mutations.getLength());
+      delta.writeBytes(mutations.getArray(), mutations.getOffset(), mutations.getLength());
+      value.set(delta.getArray(), 0, delta.getLength());
+      sink.addOlderValue(value, null);
     }
 
     private long readPosition(int recordIndex) {

@@ -1,6 +1,7 @@
 package io.regionstore.storage.row;
 
 import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.PackedChanges;
 import io.regionstore.protocol.RowEntryCursor;
 import java.util.Arrays;
 
@@ -48,5 +49,14 @@ public final class ChangeHeaders {
 
   public static int getStreamId(RowEntryCursor entry) {
     return Bytes.getInt(entry.getArray(), entry.getMutationsOffset() + STREAM_ID_OFFSET);
+  }
+
+  /**
+   * A replicated change has no operation id, and has its source's position in place of the time.
+   */
+  public static long getSourcePosition(RowEntryCursor entry) {
+    return entry.getClientId() == RowEntryCursor.NO_CLIENT_ID
+        ? entry.getOperationTimeNanos()
+        : PackedChanges.NO_SOURCE_POSITION;
   }
 }

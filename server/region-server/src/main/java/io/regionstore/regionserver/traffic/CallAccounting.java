@@ -294,12 +294,12 @@ public abstract class CallAccounting<Q, R> {
 
     @Override
     ReadChangesResponse rejectCall(ReadChangesRequest call, Rejection rejection) {
-      return ReadChangesResponse.newBuilder().setRejection(rejection).build();
+      return ReadChangesResponse.newBuilder().addRejections(rejection).build();
     }
 
     @Override
     int countServed(ReadChangesResponse response, int requestCount) {
-      return response.hasRejection() ? 0 : 1;
+      return response.getResultsCount() == 0 ? 0 : 1;
     }
 
     @Override

@@ -392,6 +392,17 @@ public final class Region {
     return hasActiveRows() ? Math.max(watermark, activeMemtable.getMaxChangePosition()) : watermark;
   }
 
+  /** The watermark passes recovered changes only with the next write or commit. */
+  public boolean hasChangesAbove(long watermark) {
+    return frozenMemtables.stream()
+        .anyMatch(frozen -> frozen.memtable().getMaxChangePosition() > watermark);
+  }
+
+  /** As {@link #getMemtables}, without an active memtable that only other regions have written. */
+  public List<Memtable> listMemtablesWithRows() {
+    return getMemtables().subList(0, frozenMemtables.size() + (hasActiveRows() ? 1 : 0));
+  }
+
   public boolean hasActiveRows() {
     return activeFirstLsn != NO_LSN;
   }

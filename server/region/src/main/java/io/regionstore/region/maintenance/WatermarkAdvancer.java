@@ -34,22 +34,27 @@ public final class WatermarkAdvancer {
   }
 
   /**
-   * Schedules a commit if the watermark is old. The result is pending, briefly, only if it is so
-   * old that no consumer has been reading the region.
+   * Schedules a commit if the watermark is old, or hides recovered changes. Returns whether it is
+   * so old that no consumer has been reading the region.
    */
-  public CompletableFuture<Void> refreshWatermark(Region region) {
-    long ageMicros =
-        host.cluster().getClusterTimes().trustedMicros() - region.computeChangeWatermark();
-    if (ageMicros > INTERVAL_MICROS && waitingRegions.add(region) && waitingRegions.size() == 1) {
+  public boolean refreshWatermark(Region region) {
+    long watermark = region.computeChangeWatermark();
+    long ageMicros = host.cluster().getClusterTimes().trustedMicros() - watermark;
+    if ((ageMicros > INTERVAL_MICROS || region.hasChangesAbove(watermark))
+        && waitingRegions.add(region)
+        && waitingRegions.size() == 1) {
       lastCommit =
           Futures.sleep(host.environment().getEventLoop(), BATCH_DELAY)
               .thenCompose(_ -> commitQueue.runExclusively(this::commitWatermarks));
       Futures.logFailure(lastCommit, "Advancing the watermarks of change streams");
     }
-    return ageMicros > 2 * INTERVAL_MICROS
-        ? Futures.awaitEnd(lastCommit)
-            .acceptEither(Futures.sleep(host.environment().getEventLoop(), MAX_WAIT), _ -> {})
-        : Futures.completedVoid();
+    return ageMicros > 2 * INTERVAL_MICROS;
+  }
+
+  /** Completes after the scheduled commit, or after a short timeout. */
+  public CompletableFuture<Void> awaitCommit() {
+    return Futures.awaitEnd(lastCommit)
+        .acceptEither(Futures.sleep(host.environment().getEventLoop(), MAX_WAIT), _ -> {});
   }
 
   /** A region that does not fit the commit is scheduled again by its next read. */

@@ -1,14 +1,21 @@
 package io.regionstore.region.request;
 
+import static io.regionstore.runtime.StoreException.checkArgument;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.protobuf.ByteString;
 import io.regionstore.metadata.ChangeHistories;
 import io.regionstore.protocol.ChangeCursor;
 import io.regionstore.protocol.ChangeHistory;
 import io.regionstore.protocol.ChangeKeys;
+import io.regionstore.protocol.ChangeQuery;
+import io.regionstore.protocol.ChangeResult;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.ReadChangesRequest;
 import io.regionstore.protocol.ReadChangesResponse;
 import io.regionstore.protocol.Rejection;
+import io.regionstore.protocol.ScanRequest;
+import io.regionstore.protocol.ScanResponse;
 import io.regionstore.protocol.SlowRequest;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.region.core.HostContext;
@@ -20,11 +27,14 @@ import io.regionstore.region.maintenance.WatermarkAdvancer;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.ChangePage;
+import io.regionstore.storage.ChangeStorage;
+import io.regionstore.storage.MemtableChangeReader;
 import io.regionstore.storage.ReadContext;
 import io.regionstore.storage.WouldBlockException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +42,12 @@ import org.jspecify.annotations.Nullable;
  * its response waits for the log and a read barrier.
  */
 public final class ChangeReadHandler {
+  private static final int MAX_QUERY_COUNT = 4_096;
+
+  /** A query whose result needs the sources of {@code region}. */
+  private record PendingRead(
+      ChangeResult.Builder result, Region region, ChangePage page, boolean isHeadVisible) {}
+
   private final HostContext host;
   private final RequestRouter router;
   private final RequestRunner runner;
@@ -52,118 +68,218 @@ public final class ChangeReadHandler {
   }
 
   public CompletableFuture<ReadChangesResponse> readChanges(ReadChangesRequest request) {
-    ChangeCursor cursor = request.getCursor();
-    if (KeyRange.of(cursor).isEmpty()
-        || request.getMode() == ReadChangesRequest.Mode.UNRECOGNIZED
-        || (request.getMode() == ReadChangesRequest.Mode.READ
-            && !ChangeKeys.isValid(cursor.getNextChangeKey()))) {
-      throw new StoreException(
-          ErrorCode.INVALID_ARGUMENT,
-          "the change cursor of " + KeyRange.of(cursor) + " is malformed");
-    }
-    CompletableFuture<Void> barrier = host.log().awaitReadBarrier();
+    checkArgument(
+        request.getQueriesCount() > 0 && request.getQueriesCount() <= MAX_QUERY_COUNT,
+        "a request must have 1 to " + MAX_QUERY_COUNT + " change queries");
+    request.getQueriesList().forEach(ChangeReadHandler::validateQuery);
     RequestTrace trace =
         host.statistics()
-            .startTrace(SlowRequest.Kind.SCAN, request.getTableId(), cursor.getStartKey());
-    var hasRefreshedWatermark = new AtomicBoolean();
+            .startTrace(
+                SlowRequest.Kind.SCAN,
+                request.getTableId(),
+                request.getQueries(0).getCursor().getStartKey());
     return runner.runScheduled(
         trace,
         /* isBulk= */ true,
         request::getSerializedSize,
         ChangeReadHandler::createRejection,
-        context -> {
-          RequestRouter.Routes routes =
-              router.getRoutes(request.getTableId(), request.getSchemaVersion());
-          byte[] startKey = cursor.getStartKey().toByteArray();
-          Region region = routes.findServingRegion(startKey, /* isReverse= */ false);
-          if (region == null) {
-            Rejection rejection = routes.createRejection(startKey, /* isReverse= */ false);
-            return router.rejectOrHoldRequest(
-                trace, createRejection(rejection), List.of(rejection));
-          }
-          Rejection rejection = checkRegion(region, routes.getSchema());
-          if (rejection != null) {
-            return CompletableFuture.completedFuture(createRejection(rejection));
-          }
-          if (!hasRefreshedWatermark.getAndSet(true)) {
-            CompletableFuture<Void> refresh = watermarks.refreshWatermark(region);
-            if (!refresh.isDone()) {
-              throw new WouldBlockException(refresh);
-            }
-          }
-          ReadChangesResponse page = readPage(request, region, routes.getSchema(), context);
-          context.restoreNewestLsn(
-              region.getOldestUnflushedLsn() == Region.NO_LSN ? 0 : host.log().getLastLsn());
-          return readHandler.holdResponse(
-              page, barrier, context, ChangeReadHandler::createRejection);
-        });
+        new Execution(request, trace));
   }
 
-  private @Nullable Rejection checkRegion(Region region, TableSchema schema) {
-    if (schema.getChangeStreamId() == 0) {
-      return Rejections.create(
-          Rejection.Reason.INVALID, "table '" + schema.getName() + "' has no change stream");
+  private static void validateQuery(ChangeQuery query) {
+    ChangeCursor cursor = query.getCursor();
+    KeyRange range = KeyRange.of(cursor);
+    if (range.isEmpty()
+        || query.getMode() == ChangeQuery.Mode.UNRECOGNIZED
+        || (cursor.hasCopyKey() && !range.contains(cursor.getCopyKey()))
+        || (query.getMode() == ChangeQuery.Mode.READ
+            && !isAtCopyStart(cursor)
+            && !ChangeKeys.isValid(cursor.getNextChangeKey()))) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT, "the change cursor of " + range + " is malformed");
     }
-    if (region.getRangeLocks().isCommittingRangeDelete()) {
-      return Rejections.RANGE_LOCKED; // It has its position, and its outcome is open.
-    }
-    return readHandler.isOverloaded()
-        ? Rejections.createOverloaded(OverloadCause.PENDING_READS)
-        : null;
   }
 
-  private ReadChangesResponse readPage(
-      ReadChangesRequest request, Region region, TableSchema schema, ReadContext context) {
-    KeyRange range = KeyRange.of(request.getCursor()).intersect(region.getRange());
-    ChangeHistory history = region.getRecord().getChangeHistory();
-    long watermark = region.computeChangeWatermark();
-    ByteString headKey = ChangeKeys.createFirstKey(watermark + 1);
-    // The watermark passes recovered changes only with the next write or flush.
-    boolean isHeadVisible =
-        region.getFrozenMemtables().stream()
-            .allMatch(frozen -> frozen.memtable().getMaxChangePosition() <= watermark);
-    if (request.getMode() == ReadChangesRequest.Mode.SEEK_LATEST) {
-      return createResponse(range, headKey).setIsCaughtUp(isHeadVisible).build();
-    }
-    if (request.getMode() == ReadChangesRequest.Mode.SEEK_OLDEST) {
-      long position =
-          ChangeHistories.findStartPosition(history, schema, host.cluster().getClusterTimes());
-      return createResponse(range, ChangeKeys.createFirstKey(position + 1))
-          .setIsCaughtUp(true)
-          .build();
-    }
-    ByteString startKey = request.getCursor().getNextChangeKey();
-    if (request.getStreamId() != schema.getChangeStreamId()
-        || ChangeKeys.getPosition(startKey) <= history.getExpiredPosition()) {
-      return ReadChangesResponse.newBuilder().setIsExpired(true).build();
-    }
-    if (KeyRange.KEY_ORDER.compare(startKey, headKey) >= 0) {
-      return createResponse(range, startKey).setIsCaughtUp(isHeadVisible).build();
-    }
-    var page = new ChangePage(range, schema.getChangeStreamId(), startKey, headKey);
-    host.engine().getChangeStorage().readFiles(history.getFilesList(), page, context);
-    region.getFrozenMemtables().forEach(frozen -> page.addMemtable(frozen.memtable(), context));
-    if (region.hasActiveRows()) {
-      page.addMemtable(region.getActiveMemtable(), context);
-    }
-    history.getRangeDeletesList().forEach(page::addRangeDelete);
-    return createResponse(range, page.getEndKey())
-        .addAllChanges(page.listChanges())
-        .setIsCaughtUp(isHeadVisible && page.getEndKey().equals(headKey))
-        .build();
-  }
-
-  private static ReadChangesResponse.Builder createResponse(
-      KeyRange range, ByteString nextChangeKey) {
-    return ReadChangesResponse.newBuilder()
-        .setCursor(
-            ChangeCursor.newBuilder()
-                .setStartKey(range.start())
-                .setEndKey(range.end())
-                .setNextChangeKey(nextChangeKey));
+  private static boolean isAtCopyStart(ChangeCursor cursor) {
+    return cursor.hasCopyKey() && cursor.getCopyKey().equals(cursor.getStartKey());
   }
 
   private static ReadChangesResponse createRejection(Rejection rejection) {
-    return ReadChangesResponse.newBuilder().setRejection(rejection).build();
+    return ReadChangesResponse.newBuilder().addRejections(rejection).build();
+  }
+
+  private final class Execution implements RequestRunner.Step<ReadChangesResponse> {
+    private final ReadChangesRequest request;
+    private final RequestTrace trace;
+    private final CompletableFuture<Void> barrier = host.log().awaitReadBarrier();
+
+    /** Several queries never wait for I/O, so that none delays the others. */
+    private final boolean mayBlock;
+
+    private boolean hasAwaitedWatermark;
+
+    Execution(ReadChangesRequest request, RequestTrace trace) {
+      this.request = request;
+      this.trace = trace;
+      mayBlock = request.getQueriesCount() == 1;
+    }
+
+    @Override
+    public CompletableFuture<ReadChangesResponse> runStep(ReadContext context) {
+      RequestRouter.Routes routes =
+          router.getRoutes(request.getTableId(), request.getSchemaVersion());
+      var results = new ArrayList<ChangeResult.Builder>();
+      var reads = new ArrayList<PendingRead>();
+      var rejections = new Rejections();
+      boolean isServed = false;
+      boolean hasUnflushedEntries = false;
+      for (ChangeQuery query : request.getQueriesList()) {
+        results.add(ChangeResult.newBuilder());
+        byte[] startKey = query.getCursor().getStartKey().toByteArray();
+        Region region = routes.findServingRegion(startKey, /* isReverse= */ false);
+        Rejection rejection =
+            region == null
+                ? routes.createRejection(startKey, /* isReverse= */ false)
+                : checkRegion(region, routes.getSchema());
+        if (rejection != null) {
+          rejections.add(results.size() - 1, rejection);
+        } else if (region != null) {
+          isServed = true;
+          hasUnflushedEntries |= region.getOldestUnflushedLsn() != Region.NO_LSN;
+          refreshWatermark(region);
+          startQuery(query, region, routes.getSchema(), results.getLast()).ifPresent(reads::add);
+        }
+      }
+      var response = ReadChangesResponse.newBuilder().addAllRejections(rejections.toList());
+      if (!isServed) {
+        return router.rejectOrHoldRequest(trace, response.build(), response.getRejectionsList());
+      }
+      completeReads(reads, context);
+      CompletableFuture<Void> finalBarrier = barrier;
+      if (mayBlock
+          && results.getFirst().getIsCaughtUp()
+          && results.getFirst().getCursor().hasCopyKey()) {
+        Rejection rejection = copyRows(results.getFirst(), context);
+        if (rejection != null) {
+          return completedFuture(createRejection(rejection));
+        }
+        finalBarrier = readHandler.extendBarrier(barrier, request.getTableId());
+      }
+      results.forEach(response::addResults);
+      context.restoreNewestLsn(hasUnflushedEntries ? host.log().getLastLsn() : 0);
+      return readHandler.holdResponse(
+          response.build(), finalBarrier, context, ChangeReadHandler::createRejection);
+    }
+
+    private @Nullable Rejection checkRegion(Region region, TableSchema schema) {
+      if (schema.getChangeStreamId() == 0) {
+        return Rejections.create(
+            Rejection.Reason.INVALID, "table '" + schema.getName() + "' has no change stream");
+      }
+      if (region.getRangeLocks().isCommittingRangeDelete()) {
+        return Rejections.RANGE_LOCKED; // It has its position, and its outcome is open.
+      }
+      return readHandler.isOverloaded()
+          ? Rejections.createOverloaded(OverloadCause.PENDING_READS)
+          : null;
+    }
+
+    private void refreshWatermark(Region region) {
+      if (watermarks.refreshWatermark(region) && mayBlock && !hasAwaitedWatermark) {
+        hasAwaitedWatermark = true;
+        throw new WouldBlockException(watermarks.awaitCommit());
+      }
+    }
+
+    /** Fills in {@code result}, or returns the read that completes it. */
+    private Optional<PendingRead> startQuery(
+        ChangeQuery query, Region region, TableSchema schema, ChangeResult.Builder result) {
+      ChangeCursor cursor = query.getCursor();
+      KeyRange range = KeyRange.of(cursor).intersect(region.getRange());
+      ChangeHistory history = region.getRecord().getChangeHistory();
+      long watermark = region.computeChangeWatermark();
+      ByteString headKey = ChangeKeys.createFirstKey(watermark + 1);
+      boolean isHeadVisible = !region.hasChangesAbove(watermark);
+      ChangeCursor.Builder next =
+          result
+              .setHeadPosition(watermark)
+              .getCursorBuilder()
+              .mergeFrom(cursor)
+              .setEndKey(range.end());
+      if (!range.contains(next.getCopyKey())) {
+        next.clearCopyKey();
+      }
+      if (query.getMode() == ChangeQuery.Mode.SEEK_OLDEST) {
+        long position =
+            ChangeHistories.findStartPosition(history, schema, host.cluster().getClusterTimes());
+        next.setNextChangeKey(ChangeKeys.createFirstKey(position + 1));
+        result.setIsCaughtUp(true);
+      } else if (query.getMode() == ChangeQuery.Mode.SEEK_LATEST || isAtCopyStart(cursor)) {
+        next.setNextChangeKey(headKey);
+        result.setIsCaughtUp(isHeadVisible);
+      } else if (ChangeKeys.getWatermark(cursor) < history.getExpiredPosition()) {
+        result.setIsExpired(true);
+      } else if (KeyRange.KEY_ORDER.compare(cursor.getNextChangeKey(), headKey) > 0) {
+        result.setIsCaughtUp(isHeadVisible && !cursor.hasCopyKey());
+      } else {
+        var page =
+            new ChangePage(
+                next.hasCopyKey() ? new KeyRange(range.start(), next.getCopyKey()) : range,
+                schema.getChangeStreamId(),
+                region.listMemtablesWithRows(),
+                cursor.getNextChangeKey(),
+                headKey);
+        return Optional.of(new PendingRead(result, region, page, isHeadVisible));
+      }
+      return Optional.empty();
+    }
+
+    private void completeReads(List<PendingRead> reads, ReadContext context) {
+      for (PendingRead read : reads) {
+        ChangeHistory history = read.region.getRecord().getChangeHistory();
+        if (mayBlock) {
+          host.engine().getChangeStorage().readFiles(history.getFilesList(), read.page, context);
+        } else {
+          ChangeStorage.endBeforeFiles(history.getFilesList(), read.page);
+        }
+        history.getRangeDeletesList().forEach(read.page::addRangeDelete);
+      }
+      MemtableChangeReader.readMemtables(
+          reads.stream().map(PendingRead::page).filter(ChangePage::hasKeys).toList(), context);
+      for (PendingRead read : reads) {
+        ByteString endKey = read.page.getEndKey();
+        read.result.getCursorBuilder().setNextChangeKey(endKey);
+        read.result
+            .setChanges(read.page.encodeChanges())
+            .setIsCaughtUp(
+                read.isHeadVisible
+                    && ChangeKeys.getPosition(endKey) > read.result.getHeadPosition());
+      }
+    }
+
+    /** Runs in the task that has read the changes up to the watermark, so no write lies between. */
+    private @Nullable Rejection copyRows(ChangeResult.Builder result, ReadContext context) {
+      ChangeCursor.Builder cursor = result.getCursorBuilder();
+      ScanResponse page =
+          readHandler.readPage(
+              ScanRequest.newBuilder()
+                  .setTableId(request.getTableId())
+                  .setSchemaVersion(request.getSchemaVersion())
+                  .setStartKey(cursor.getCopyKey())
+                  .setEndKey(cursor.getEndKey())
+                  .setAllowsLongPage(true)
+                  .build(),
+              context);
+      if (page.hasRejection()) {
+        return page.getRejection();
+      }
+      result.setCopiedRows(page.getRows());
+      if (page.getResumeKey().isEmpty()) {
+        cursor.clearCopyKey();
+      } else {
+        cursor.setCopyKey(page.getResumeKey());
+      }
+      return null;
+    }
   }
 }
