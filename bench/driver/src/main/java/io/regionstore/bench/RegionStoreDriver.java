@@ -2,6 +2,9 @@ package io.regionstore.bench;
 
 import io.regionstore.bench.local.BuildDriver;
 import io.regionstore.client.Admin;
+import io.regionstore.client.Change;
+import io.regionstore.client.ChangeReader;
+import io.regionstore.client.ChangeToken;
 import io.regionstore.client.ClientOptions;
 import io.regionstore.client.FamilyDefinition;
 import io.regionstore.client.RegionInfo;
@@ -29,6 +32,8 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -180,6 +185,34 @@ public final class RegionStoreDriver implements ClusterDriver, BuildDriver {
   @Override
   public FilteringConnection openConnection(String tableName) {
     return openConnection(tableName, clientOptions.operationTimeout());
+  }
+
+  @Override
+  public Runnable followChanges(String tableName, Consumer<byte[]> consumer) {
+    admin.alterTable(tableName, List.of(new TableChange.SetChangeRetention(Duration.ofDays(1))));
+    return consumeChanges(clientOptions, tableName, consumer);
+  }
+
+  private static Runnable consumeChanges(
+      ClientOptions options, String tableName, Consumer<byte[]> consumer) {
+    RegionStoreClient consumerClient = RegionStoreClient.connect(options);
+    ChangeToken token =
+        consumerClient.getTable(tableName).getLatestChangeToken(new byte[0], new byte[0]);
+    ChangeReader reader = consumerClient.getAsyncTable(tableName).newChangeReader(token);
+    var isStopped = new AtomicBoolean();
+    Thread.ofPlatform()
+        .daemon()
+        .start(
+            () -> {
+              try (consumerClient) {
+                while (!isStopped.get()) {
+                  for (Change change : reader.readNextBatch().join().changes()) {
+                    consumer.accept(((Change.RowWrite) change).key());
+                  }
+                }
+              }
+            });
+    return () -> isStopped.set(true);
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Records writes in the ledger and checks reads against it. Thread-safe. */
@@ -14,6 +15,7 @@ final class CheckedTable {
   private final RowFormat format;
   private final Violations violations;
   private final LongAdder unknownRowCount = new LongAdder();
+  private volatile Function<long[], Runnable> writeListener = positions -> () -> {};
 
   CheckedTable(int seriesCount, RowFormat format) {
     this(seriesCount, format, new Violations());
@@ -23,6 +25,11 @@ final class CheckedTable {
     this.violations = violations;
     this.ledger = new Ledger(seriesCount);
     this.format = format;
+  }
+
+  /** {@code listener} precedes each write, and returns what runs on its acknowledgement. */
+  void setWriteListener(Function<long[], Runnable> listener) {
+    writeListener = listener;
   }
 
   Ledger getLedger() {
@@ -51,6 +58,7 @@ final class CheckedTable {
     for (long position : positions) {
       rows.add(format.createRow(position));
     }
+    Runnable acknowledgementListener = writeListener.apply(positions);
     return connection
         .putRows(rows)
         .handle(
@@ -62,6 +70,7 @@ final class CheckedTable {
                     ? wrapped
                     : new CompletionException(error);
               }
+              acknowledgementListener.run();
               return new Reply(positions.length, null);
             });
   }

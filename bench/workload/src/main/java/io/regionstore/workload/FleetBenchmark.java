@@ -74,7 +74,15 @@ public final class FleetBenchmark implements Benchmark {
       driver.setMaxRegionSize(options.tableName, maxRegionSizeBytes);
       run.getReport().addCount("max_region_size_bytes", maxRegionSizeBytes);
     }
+    var changeLag = new ChangeLag(table);
+    Runnable stopConsumer =
+        options.followsChanges
+            ? driver.followChanges(options.tableName, changeLag::recordChange)
+            : () -> {};
     Schedule schedule = Schedule.startNow(options.warmup, options.duration);
+    if (options.followsChanges) {
+      table.setWriteListener(positions -> changeLag.recordWrite(positions, schedule));
+    }
     Future<?> monitoring = threads.submit(() -> monitor.monitorSplits(schedule));
     Map<String, Future<StorageSample>> samples = new LinkedHashMap<>();
     for (String name : List.of("start", "middle", "end")) {
@@ -94,6 +102,10 @@ public final class FleetBenchmark implements Benchmark {
         monitor::formatProgress);
     run.getResult("split monitoring", monitoring);
     monitor.addFigures(run.getReport());
+    if (options.followsChanges) {
+      changeLag.addFigures(run.getReport());
+    }
+    stopConsumer.run();
     for (Map.Entry<String, Future<StorageSample>> sample : samples.entrySet()) {
       run.getResult("file sampling", sample.getValue())
           .addFigures(run.getReport(), sample.getKey());

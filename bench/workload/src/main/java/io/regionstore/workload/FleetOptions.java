@@ -67,6 +67,12 @@ public final class FleetOptions extends RunOptions {
           "Most regions that are probed at once because they are about to split by size. Default: 3.")
   int maxPredictiveProbeCount = 3;
 
+  @Option(
+      names = "--change-stream",
+      description =
+          "Consume the table's change stream, and report the time from acknowledgement to consumer.")
+  boolean followsChanges;
+
   /** Returns the options that {@code arguments} select, such as {@code "--rate", "5000"}. */
   public static FleetOptions parseArguments(String... arguments) {
     return CommandLine.populateCommand(new FleetOptions(), arguments);

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * The administrative calls that a benchmark needs from a store. Thread-safe. Calls block unless
@@ -55,6 +56,14 @@ public interface StoreDriver {
 
   /** Returns the number of files that await deletion, if the store reports it. */
   OptionalInt getGarbageFileCount();
+
+  /**
+   * Enables the table's change stream, and passes the key of each later change to {@code consumer}
+   * until the result is run.
+   */
+  default Runnable followChanges(String tableName, Consumer<byte[]> consumer) {
+    throw new StoreException(ErrorCode.INVALID_ARGUMENT, "this store has no change streams");
+  }
 
   /** Opens a client with its own sockets and location cache. */
   TableConnection openConnection(String tableName);

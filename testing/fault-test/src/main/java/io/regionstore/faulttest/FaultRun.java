@@ -66,6 +66,7 @@ final class FaultRun {
       ClientRuntime runtime,
       History history,
       Faults faults,
+      WorkloadRun.Followers followers,
       Consumer<String> progressListener) {
     this.cluster = cluster;
     this.runtime = runtime;
@@ -73,7 +74,7 @@ final class FaultRun {
     this.random = faults.random();
     this.kinds = faults.kinds();
     this.progressListener = progressListener;
-    this.workload = new WorkloadRun(runtime, history, TABLE_NAME);
+    this.workload = new WorkloadRun(runtime, history, TABLE_NAME, followers);
     this.injector = new FaultInjector(cluster, runtime.getAdmin(), random, faults.isExempt());
   }
 

@@ -62,6 +62,12 @@ public final class FaultTestCommand implements Callable<Integer> {
               + " needs the admin right on '*'.")
   private List<Address> seeds = List.of();
 
+  @Option(
+      names = "--change-stream",
+      description =
+          "Give the table a change stream, and compare a consumer's changes with the writes.")
+  private boolean hasChangeStream;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Path directory = harness.createOutputDirectory();
@@ -75,7 +81,7 @@ public final class FaultTestCommand implements Callable<Integer> {
       try (var runtime = new ClientRuntime(cluster.getSeeds(), cluster::getPlan)) {
         var faults =
             new FaultRun.Faults(kinds, new SplittableRandom(harness.seed), (_, _) -> false);
-        new FaultRun(cluster, runtime, history, faults, output::printProgress)
+        new FaultRun(cluster, runtime, history, faults, getFollowers(), output::printProgress)
             .runWithPowerLoss(duration);
       }
       int exitStatus = printVerdict(writeResults(history.getEvents(), directory), output);
@@ -95,11 +101,15 @@ public final class FaultTestCommand implements Callable<Integer> {
     return printVerdict(HistoryChecker.checkHistory(History.readEvents(file)), verifyOutput);
   }
 
+  private WorkloadRun.Followers getFollowers() {
+    return hasChangeStream ? WorkloadRun.Followers.CHANGE_STREAM : WorkloadRun.Followers.NONE;
+  }
+
   private void runOnExistingCluster(History history) throws InterruptedException {
     try (var runtime =
         new ClientRuntime(seeds, () -> FaultPlan.NONE, credential.loadCredential())) {
       String tableName = "fault-test-" + System.currentTimeMillis();
-      var workload = new WorkloadRun(runtime, history, tableName);
+      var workload = new WorkloadRun(runtime, history, tableName, getFollowers());
       workload.start();
       output.printProgress("Running on table " + tableName + ", which is kept afterwards");
       Thread.sleep(duration);

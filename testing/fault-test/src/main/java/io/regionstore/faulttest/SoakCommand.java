@@ -144,7 +144,8 @@ final class SoakCommand implements Callable<Integer> {
     output.printProgress("Starting cycle " + cycleNumber);
     var history = new History(System::nanoTime);
     try (var runtime = new ClientRuntime(cluster.getSeeds(), cluster::getPlan)) {
-      new FaultRun(cluster, runtime, history, faults, output::printProgress)
+      new FaultRun(
+              cluster, runtime, history, faults, WorkloadRun.Followers.NONE, output::printProgress)
           .runWithoutPowerLoss(cycleDuration, sampler::sampleIfDue);
       Verdict verdict =
           FaultTestCommand.writeResults(

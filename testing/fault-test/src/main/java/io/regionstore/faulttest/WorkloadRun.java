@@ -15,6 +15,13 @@ import java.util.function.Predicate;
 
 /** A recording workload on a new table of a real cluster. Methods block. */
 final class WorkloadRun {
+  /** What follows the table. Each value includes the earlier ones. */
+  enum Followers {
+    NONE,
+    CHANGE_STREAM
+  }
+
+  private static final Duration CHANGE_RETENTION = Duration.ofDays(30);
   private static final int CLIENT_COUNT = 4;
   private static final int KEY_COUNT = 20_000;
   private static final long MAX_REGION_SIZE_BYTES = 256 << 10;
@@ -29,10 +36,12 @@ final class WorkloadRun {
   private final ClientRuntime runtime;
   private final History history;
   private final Workload workload;
+  private final Followers followers;
   private final RegionStoreClient observer;
 
-  WorkloadRun(ClientRuntime runtime, History history, String tableName) {
+  WorkloadRun(ClientRuntime runtime, History history, String tableName, Followers followers) {
     this.runtime = runtime;
+    this.followers = followers;
     this.history = history;
     this.observer = runtime.createClient();
     this.workload =
@@ -42,9 +51,19 @@ final class WorkloadRun {
   }
 
   void start() {
-    runtime.getAdmin().createTable(workload.defineTable().withMaxRegionSize(MAX_REGION_SIZE_BYTES));
+    runtime
+        .getAdmin()
+        .createTable(
+            workload
+                .defineTable()
+                .withMaxRegionSize(MAX_REGION_SIZE_BYTES)
+                .withChangeRetention(
+                    followers == Followers.NONE ? Duration.ZERO : CHANGE_RETENTION));
     runtime.getAdmin().createTable(workload.defineExpiryTable());
     Environment environment = runtime.getEnvironment();
+    if (followers != Followers.NONE) {
+      runtime.callOnLoop(() -> workload.startConsumer(environment, runtime.createClient())).join();
+    }
     environment
         .getEventLoop()
         .execute(

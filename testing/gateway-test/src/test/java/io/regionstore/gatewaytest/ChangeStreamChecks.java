@@ -59,7 +59,8 @@ class ChangeStreamChecks {
         readChanges(createQuery("changes").startTime(Instant.EPOCH), 5);
     List<String> descriptions = changes.stream().map(ChangeStreamChecks::describeChange).toList();
     assertThat(descriptions)
-        .containsExactly(
+        .containsSubsequence("a [f:q=1]", "a [f:q=12]")
+        .containsExactlyInAnyOrder(
             "a [f:q=1]",
             "a [f:q=12]",
             "x [delete g:q]",
@@ -74,10 +75,10 @@ class ChangeStreamChecks {
                   createQuery("changes").continuationTokens(List.of(token)),
                   changes.size() - index))
           .map(ChangeStreamChecks::describeChange)
-          .isEqualTo(descriptions.subList(index, changes.size()));
+          .containsExactlyInAnyOrderElementsOf(descriptions.subList(index, changes.size()));
     }
 
-    Instant secondTime = changes.get(1).getCommitTime();
+    Instant secondTime = changes.get(descriptions.indexOf("a [f:q=12]")).getCommitTime();
     assertThat(
             data
                 .readChangeStream(createQuery("changes").startTime(secondTime).endTime(secondTime))

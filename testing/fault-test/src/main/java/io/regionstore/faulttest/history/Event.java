@@ -58,6 +58,15 @@ public sealed interface Event {
 
   record ScannedRow(int key, RowState state) {}
 
+  /** One change of a row, as a consumer received it. A range delete is one for each of its keys. */
+  record StreamedChange(Interval time, int key, Action action) implements Event {}
+
+  /** The consumer has caught up after the last write. */
+  record StreamEnd(Interval time) implements Event {}
+
+  /** A row of the table's replica, at any lag. */
+  record ReplicaRow(Interval time, int key, RowState state) implements Event {}
+
   /** One snapshot of the table's regions. */
   record Listing(Interval time, List<ListedRegion> regions) implements Event {
     boolean hasBoundary(String key) {

@@ -61,6 +61,8 @@ public final class HistoryChecker {
     UndoRules.findViolations(events, settings.get(MasterSettings.UNDO_PERIOD))
         .forEach(checker::addViolation);
     checker.outageViolations.forEach(checker::addViolation);
+    StreamRules.findViolations(events, checker.operationsByKey, checker.expiryRules)
+        .forEach(checker::addViolation);
     checker.operationsByKey.values().stream()
         .map(operations -> RowLinearizer.findViolation(operations, checker.expiryRules))
         .flatMap(Optional::stream)
@@ -104,6 +106,9 @@ public final class HistoryChecker {
           Event.MergeRequest _,
           Event.Move _,
           Event.MissingUndoSnapshot _,
+          Event.StreamedChange _,
+          Event.StreamEnd _,
+          Event.ReplicaRow _,
           Event.Fault _,
           Event.WrongClocks _ -> {}
     }

@@ -53,7 +53,11 @@ final class RowFormat {
   }
 
   static int decodeKey(Row row) {
-    return Integer.parseInt(row.getKeyAsString().substring(1));
+    return decodeKey(row.getKey());
+  }
+
+  static int decodeKey(byte[] rowKey) {
+    return Integer.parseInt(decodeText(rowKey).substring(1));
   }
 
   static byte[] encodeText(String text) {

@@ -2,6 +2,7 @@ package io.regionstore.faulttest.history;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.regionstore.client.AsyncTable;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.runtime.Environment;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Drives one table with random operations, splits, merges and moves, and records them in a {@link
@@ -46,6 +48,7 @@ public final class Workload {
   private final History history;
   private final KeySpace keys;
   private final List<CompletableFuture<Void>> loops = new ArrayList<>();
+  private @Nullable RecordingConsumer consumer;
   private boolean isStopped;
   private int settlingCount;
 
@@ -70,6 +73,22 @@ public final class Workload {
         environment,
         options.splitInterval().multipliedBy(3),
         () -> table.deleteRandomRange(options.keyCount()));
+  }
+
+  /**
+   * Starts to consume the table's change stream, which {@link #auditTable} then reads to its end.
+   */
+  public CompletableFuture<Void> startConsumer(Environment environment, RegionStoreClient client) {
+    AsyncTable table = client.getAsyncTable(options.tableName());
+    return table
+        .getOldestChangeToken(new byte[0], new byte[0])
+        .thenAccept(
+            token -> {
+              consumer =
+                  new RecordingConsumer(
+                      table, token, environment.getRandom(), keys.getKeyCount(), history);
+              startLoop(environment, options.operationInterval(), consumer::readBatch);
+            });
   }
 
   /** Starts splits, merges, moves, flushes, compactions and checks through {@code client}. */
@@ -142,6 +161,7 @@ public final class Workload {
     return table
         .scanRange(0, keyCount, false, Integer.MAX_VALUE, AUDIT_PAGE_SIZE)
         .thenCompose(_ -> table.scanRange(0, keyCount, true, Integer.MAX_VALUE, AUDIT_PAGE_SIZE))
+        .thenCompose(_ -> consumer == null ? Futures.completedVoid() : consumer.auditStream())
         .thenCompose(_ -> createAdmin(environment, client).checkSettled())
         .handle(
             (_, failure) -> {
