@@ -126,6 +126,33 @@ class BacklogTest extends SimulatedClientTest {
         .allMatch(request -> request.length() < DataMethods.LARGE_WRITE_BYTES);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 200, 200", "4000, 49, 52"})
+  void combinesBatchesAtIntervalThatServerRequests(int intervalMicros, int minCount, int maxCount) {
+    writeRows(1);
+    firstServer.requestIntervalMicros = intervalMicros;
+    network.delayMessages(NetworkRule.matchReplies(DataMethods.WRITE), Duration.ofMillis(7));
+    for (int index = 0; index < 400; index++) {
+      if (index == 200) {
+        firstServer.writeRequests.clear();
+      }
+      var _ = putValue(formatKey(index), "x".repeat(5 << 10));
+      runForMillis(1);
+    }
+
+    assertThat(firstServer.writeRequests).hasSizeBetween(minCount, maxCount);
+  }
+
+  @Test
+  void doesNotDelaySingleWriterForRequestedInterval() {
+    firstServer.requestIntervalMicros = 20_000;
+    writeRows(1);
+
+    for (int index = 0; index < 10; index++) {
+      awaitWithinMillis(putValue(formatKey(index), "value"), 5);
+    }
+  }
+
   @Test
   void retriesBulkWriteInLargeRequests() {
     writeRows(1);

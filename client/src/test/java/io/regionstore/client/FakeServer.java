@@ -49,6 +49,8 @@ public final class FakeServer {
   /** Returns the reason for which a hosted key is rejected, or null. */
   Function<String, Rejection.Reason> rejectionInjector = key -> null;
 
+  int requestIntervalMicros;
+
   /** The map that lookups see, or null for the current one. */
   List<Region> staleRegions;
 
@@ -126,7 +128,10 @@ public final class FakeServer {
 
   private WriteResponse writeRows(WriteRequest request) {
     writeRequests.add(request);
-    var response = WriteResponse.newBuilder().setUptimeMicros(cluster.getUptimeMicros());
+    var response =
+        WriteResponse.newBuilder()
+            .setUptimeMicros(cluster.getUptimeMicros())
+            .setRequestIntervalMicros(requestIntervalMicros);
     var entry = new RowEntryCursor();
     entry.reset(request.entries(), 0, request.length());
     for (int index = 0; entry.advance(); index++) {

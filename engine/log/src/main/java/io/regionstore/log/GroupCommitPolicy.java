@@ -48,6 +48,11 @@ final class GroupCommitPolicy {
     return isThroughputMode;
   }
 
+  /** Returns half of the commit interval in the throughput mode, and otherwise 0. */
+  long getRequestIntervalNanos() {
+    return isThroughputMode ? THROUGHPUT_FACTOR * MAX_INTERVAL_FACTOR * baseIntervalNanos / 2 : 0;
+  }
+
   /** Returns the size of a batch that amortizes a commit, and so is sent without pacing. */
   int getLargeBatchBytes() {
     return isThroughputMode ? THROUGHPUT_FACTOR * LARGE_BATCH_BYTES : LARGE_BATCH_BYTES;

@@ -197,6 +197,11 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
   }
 
   @Override
+  public long getRequestIntervalNanos() {
+    return policy.getRequestIntervalNanos();
+  }
+
+  @Override
   public Duration getStallDuration() {
     long appendStallNanos = batches.getStallNanos();
     long unresponsiveNanos =

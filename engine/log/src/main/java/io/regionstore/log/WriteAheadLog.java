@@ -66,6 +66,12 @@ public interface WriteAheadLog {
   /** Returns how long the oldest append that is not durable has waited, or 0. */
   long getAppendDelayNanos();
 
+  /**
+   * Returns the interval at which each writer should combine its entries, since they would wait for
+   * the next commit anyway. It is 0 except under heavy writes.
+   */
+  long getRequestIntervalNanos();
+
   /** Completes normally once the log is found fenced. An idle log checks twice a second. */
   CompletableFuture<Void> awaitFenced();
 

@@ -20,8 +20,8 @@ public interface Memtable {
   void prefetchKeys(RowEntryCursor entries, int maxCount);
 
   /**
-   * Lets the flush leave out the deduplication records of {@code completed}. Only the filling
-   * thread calls it.
+   * Lets the flush leave out the deduplication records of {@code completed}, also if it has
+   * started. No other thread may be filling the memtable.
    */
   void markOperationsCompleted(CompletedOperations completed);
 

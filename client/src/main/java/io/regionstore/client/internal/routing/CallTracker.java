@@ -41,17 +41,24 @@ public final class CallTracker {
     int writeCallCount;
     long lastWriteNanos;
     long lastWriteLatencyNanos;
-    long lastReadNanos;
     long lastSmallWriteLatencyNanos;
 
+    /** What the server's last response to a write has asked for. */
+    long requestedIntervalNanos;
+
     /**
-     * While small writes queue at the server, fewer and larger requests raise its capacity, so that
-     * it catches up. See journal/backlog.md.
+     * Returns the interval between requests of any size. Fewer and larger requests raise the
+     * capacity of a server that is busy, or at which small writes queue. See journal/backlog.md and
+     * journal/throughput-mode.md.
      */
-    long getBacklogIntervalNanos() {
-      return writeCallCount > 1 && lastSmallWriteLatencyNanos > BACKLOG_LATENCY_NANOS
-          ? Math.min(MAX_BACKLOG_INTERVAL_NANOS, lastSmallWriteLatencyNanos / 6)
-          : 0;
+    long getRequestIntervalNanos() {
+      long backlogIntervalNanos =
+          writeCallCount > 1 && lastSmallWriteLatencyNanos > BACKLOG_LATENCY_NANOS
+              ? lastSmallWriteLatencyNanos / 6
+              : 0;
+      return Math.min(
+          MAX_REQUEST_INTERVAL_NANOS,
+          Math.max(backlogIntervalNanos, writeCallCount > 0 ? requestedIntervalNanos : 0));
     }
 
     /**
@@ -90,7 +97,7 @@ public final class CallTracker {
   private static final long MAX_WRITE_INTERVAL_NANOS = 16_000_000;
   private static final long CONGESTED_LATENCY_NANOS = 8_000_000;
   private static final long BACKLOG_LATENCY_NANOS = 32_000_000;
-  private static final long MAX_BACKLOG_INTERVAL_NANOS = 24_000_000;
+  private static final long MAX_REQUEST_INTERVAL_NANOS = 24_000_000;
   private static final int MAX_UNPACED_WRITE_CALLS = 3;
 
   /** How long a reduced window outlives the last call to its server. */
@@ -134,8 +141,6 @@ public final class CallTracker {
     if (call.isWrite) {
       serverCalls.writeCallCount++;
       serverCalls.lastWriteNanos = nowNanos;
-    } else {
-      serverCalls.lastReadNanos = nowNanos;
     }
     SendQueue queue =
         serverCalls.queuesByKind.computeIfAbsent(
@@ -195,14 +200,26 @@ public final class CallTracker {
             - context.timing.getElapsedNanos(serverCalls.lastWriteNanos);
   }
 
-  /** Returns how long a request should wait for further operations because of a backlog. */
-  long getBacklogLingerNanos(Address server, boolean isWrite) {
+  /**
+   * Returns how long any request to {@code server} should wait for further operations. Reads leave
+   * with the writes, so that both share a packet.
+   */
+  long getRequestLingerNanos(Address server, boolean isWrite) {
     ServerCalls serverCalls = callsByServer.get(server);
-    return serverCalls == null || serverCalls.getBacklogIntervalNanos() == 0
-        ? 0
-        : serverCalls.getBacklogIntervalNanos()
-            - context.timing.getElapsedNanos(
-                isWrite ? serverCalls.lastWriteNanos : serverCalls.lastReadNanos);
+    if (serverCalls == null || serverCalls.getRequestIntervalNanos() <= 0) {
+      return 0;
+    }
+    long intervalNanos = serverCalls.getRequestIntervalNanos();
+    long elapsedNanos = context.timing.getElapsedNanos(serverCalls.lastWriteNanos);
+    return intervalNanos - (isWrite ? elapsedNanos : elapsedNanos % intervalNanos);
+  }
+
+  /** Records the {@code request_interval_micros} in the response to {@code call}. */
+  public void setRequestInterval(Call<?> call, int intervalMicros) {
+    ServerCalls serverCalls = callsByServer.get(call.server);
+    if (serverCalls != null) {
+      serverCalls.requestedIntervalNanos = 1_000L * intervalMicros;
+    }
   }
 
   /** Returns the limit on the outstanding bytes of first, small writes to {@code server}. */

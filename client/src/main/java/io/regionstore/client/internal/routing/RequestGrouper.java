@@ -117,7 +117,7 @@ public final class RequestGrouper<O extends Operation> {
 
   private void sendOrLinger(GroupKey key, Group group) {
     boolean isWrite = group.operations.get(0).isWrite();
-    long lingerNanos = calls.getBacklogLingerNanos(key.server(), isWrite);
+    long lingerNanos = calls.getRequestLingerNanos(key.server(), isWrite);
     if (lingerNanos > 0) {
       // A window that holds few requests could not keep their latency near its target.
       group.maxBytes =

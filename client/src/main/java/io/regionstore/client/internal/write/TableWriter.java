@@ -142,6 +142,7 @@ public final class TableWriter {
 
   private void handleResponse(Call<RowWrite> call, WriteResponse response) {
     router.context.operationIds.observeUptime(response.getUptimeMicros());
+    router.calls.setRequestInterval(call, response.getRequestIntervalMicros());
     response
         .getRejectionsList()
         .forEach(rejection -> router.retryPolicy.handleRejection(call, rejection));

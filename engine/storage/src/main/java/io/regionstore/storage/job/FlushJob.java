@@ -144,7 +144,9 @@ public final class FlushJob {
                         memtable ->
                             requireNonNull(
                                     deduplicationRecords.get(new MemtableRange(memtable, range)))
-                                .openCursor())
+                                .openCursor(
+                                    ((ArenaMemtable) memtable).getDeduplicationRecords()
+                                        ::isCompleted))
                     .toList(),
             bounds.get(index),
             CellFilter.forVersionLimits(inputs.get(index).schema()),

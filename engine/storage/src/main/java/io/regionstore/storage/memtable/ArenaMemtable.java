@@ -80,6 +80,7 @@ public final class ArenaMemtable implements Memtable {
   private final Slice entryKey = new Slice();
   private final Slice entryValue = new Slice();
   private long lastCreatedRecord = NULL_ADDRESS;
+  private final MutationCursor entryMutation = new MutationCursor();
 
   public ArenaMemtable(ChunkPool pool) {
     arena = new Arena(pool);
@@ -136,9 +137,7 @@ public final class ArenaMemtable implements Memtable {
 
   @Override
   public void markOperationsCompleted(CompletedOperations completed) {
-    if (!deduplicationRecords.isEmpty()) {
-      deduplicationRecords.markOperationsCompleted(completed);
-    }
+    deduplicationRecords.markOperationsCompleted(completed);
   }
 
   @Override
@@ -234,7 +233,6 @@ public final class ArenaMemtable implements Memtable {
   }
 
   private void updateMaxTimestamp(Slice mutations) {
-    var entryMutation = new MutationCursor();
     entryMutation.reset(mutations.getArray(), mutations.getOffset(), mutations.getLength());
     while (entryMutation.advance()) {
       if (entryMutation.getType() == MutationType.SET_CELL) {
@@ -247,6 +245,7 @@ public final class ArenaMemtable implements Memtable {
   private void clearScratchState() {
     entryKey.set(Bytes.EMPTY, 0, 0);
     entryValue.set(Bytes.EMPTY, 0, 0);
+    entryMutation.reset(Bytes.EMPTY, 0, 0);
     canonicalizer.clearCursors();
   }
 

@@ -16,7 +16,9 @@ final class ClientOperations {
 
   private int count;
   private long lastTimeNanos = Long.MIN_VALUE;
-  private @Nullable CompletedOperations completed;
+
+  /** The event loop replaces it while a flush reads it. */
+  private volatile @Nullable CompletedOperations completed;
 
   boolean canAppend(long timeNanos) {
     return timeNanos > lastTimeNanos;
@@ -54,9 +56,10 @@ final class ClientOperations {
   }
 
   boolean isCompleted(long timeNanos) {
-    return completed != null
-        && timeNanos >= completed.getFirstTimeNanos()
-        && timeNanos <= completed.getLastTimeNanos();
+    CompletedOperations range = completed;
+    return range != null
+        && timeNanos >= range.getFirstTimeNanos()
+        && timeNanos <= range.getLastTimeNanos();
   }
 
   LongStream streamUncompletedRecords() {

@@ -94,7 +94,18 @@ public final class MemtableDeduplicationRecords {
   }
 
   void markOperationsCompleted(CompletedOperations completed) {
-    getOrCreateClient(completed.getClientId()).markCompleted(completed);
+    ClientOperations client = operationsByClientId.get(completed.getClientId());
+    if (client != null) {
+      client.markCompleted(completed);
+    }
+  }
+
+  /**
+   * Returns whether no retry can need the record of this memtable with {@code deduplicationKey}.
+   */
+  public boolean isCompleted(Slice deduplicationKey) {
+    return requireNonNull(findClient(deduplicationKey))
+        .isCompleted(DeduplicationKeys.getOperationTimeNanos(deduplicationKey));
   }
 
   /** Returns the result in the deduplication record, or null if there is none. */
@@ -188,9 +199,7 @@ public final class MemtableDeduplicationRecords {
     LongStream.Builder records = LongStream.builder();
     for (var position = tree.openPosition(KeyBounds.ALL, /* isReverse= */ false);
         position.advance(); ) {
-      Slice key = readKey(position.getValue(0));
-      if (!requireNonNull(findClient(key))
-          .isCompleted(DeduplicationKeys.getOperationTimeNanos(key))) {
+      if (!isCompleted(readKey(position.getValue(0)))) {
         records.add(position.getValue(0));
       }
     }

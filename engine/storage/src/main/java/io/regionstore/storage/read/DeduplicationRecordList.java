@@ -8,6 +8,7 @@ import io.regionstore.storage.row.DeduplicationKeys;
 import io.regionstore.storage.row.Slice;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** A copy of the deduplication records of one key range, in the order of their source. */
 public final class DeduplicationRecordList {
@@ -58,15 +59,23 @@ public final class DeduplicationRecordList {
     }
   }
 
-  public SourceCursor openCursor() {
+  /** Returns the records, except those whose key meets {@code isCompleted} when it is reached. */
+  public SourceCursor openCursor(Predicate<Slice> isCompleted) {
     var reader = new ByteReader();
     reader.reset(entries.getArray(), 0, entries.getLength());
     return new SourceCursor() {
       @Override
       public Step advance() {
-        if (!reader.hasRemaining()) {
-          return Step.END;
+        while (reader.hasRemaining()) {
+          readRecord();
+          if (!isCompleted.test(key)) {
+            return Step.ENTRY;
+          }
         }
+        return Step.END;
+      }
+
+      private void readRecord() {
         key.readField(reader);
         int largeResultNumber = reader.readVarint();
         if (largeResultNumber == 0) {
@@ -75,7 +84,6 @@ public final class DeduplicationRecordList {
           Slice result = largeResults.get(largeResultNumber - 1);
           value.set(result.getArray(), result.getOffset(), result.getLength());
         }
-        return Step.ENTRY;
       }
 
       @Override

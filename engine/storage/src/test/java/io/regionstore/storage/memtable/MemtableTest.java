@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.ColumnSelector;
+import io.regionstore.protocol.CompletedOperations;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.storage.EngineFixture;
@@ -13,8 +14,10 @@ import io.regionstore.storage.Memtable;
 import io.regionstore.storage.TestData;
 import io.regionstore.storage.TestData.Cell;
 import io.regionstore.storage.TestRegion;
+import io.regionstore.storage.read.DeduplicationRecordList;
 import io.regionstore.storage.read.SourceCursor;
 import io.regionstore.storage.read.SourceQuery;
+import io.regionstore.storage.row.DeduplicationKeys;
 import io.regionstore.storage.row.DeltaMerger;
 import io.regionstore.storage.row.KeyBounds;
 import io.regionstore.storage.row.Slice;
@@ -124,6 +127,29 @@ final class MemtableTest {
                     TestData.toBytes("key"), 7, 123, fixture.engine.createReadContext()))
         .asString()
         .isEqualTo("123");
+  }
+
+  @Test
+  void omitsRecordsOfOperationsThatCompleteDuringFlush() {
+    for (long timeNanos = 1; timeNanos <= 5; timeNanos++) {
+      region.applyEntry(
+          TestData.createEntry("key", 7, timeNanos, "", List.of(new Cell(2, "q", 1, "v"))));
+    }
+    var completed = CompletedOperations.newBuilder().setClientId(7).setFirstTimeNanos(2);
+    memtable.markOperationsCompleted(completed.setLastTimeNanos(2).build());
+    MemtableDeduplicationRecords records = ((ArenaMemtable) memtable).getDeduplicationRecords();
+    DeduplicationRecordList list =
+        DeduplicationRecordList.partition(records.openUncompleted(), List.of(KeyRange.ALL))
+            .getFirst();
+
+    memtable.markOperationsCompleted(completed.setLastTimeNanos(4).build());
+
+    var remainingTimes = new ArrayList<Long>();
+    for (SourceCursor cursor = list.openCursor(records::isCompleted);
+        cursor.advance() == SourceCursor.Step.ENTRY; ) {
+      remainingTimes.add(DeduplicationKeys.getOperationTimeNanos(cursor.key));
+    }
+    assertThat(remainingTimes).containsExactly(1L, 5L);
   }
 
   @Test

@@ -129,9 +129,13 @@ public final class WriteHandler {
   }
 
   public void markOperationsCompleted(CompletedOperations completed) {
-    Memtable memtable = host.regions().findActiveMemtable(completed.getTableId());
-    if (memtable != null) {
-      memtable.markOperationsCompleted(completed);
+    List<Region> regions = host.regions().getRanges(completed.getTableId()).getValues();
+    if (!regions.isEmpty()) {
+      // A table's flush writes this region last, so it has each memtable that a flush still reads.
+      regions
+          .getLast()
+          .getMemtables()
+          .forEach(memtable -> memtable.markOperationsCompleted(completed));
     }
   }
 
@@ -202,6 +206,7 @@ public final class WriteHandler {
     return WriteResponse.newBuilder()
         .addAllRejections(rejections)
         .setUptimeMicros(host.cluster().getUptimeMicros())
+        .setRequestIntervalMicros((int) (host.log().getRequestIntervalNanos() / 1_000))
         .build();
   }
 
