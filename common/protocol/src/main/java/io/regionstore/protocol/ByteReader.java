@@ -6,7 +6,9 @@ import java.util.Objects;
 
 /** Reads what {@link ByteWriter} wrote. Throws {@code INVALID_ARGUMENT} on malformed input. */
 public final class ByteReader {
-  private byte[] array = new byte[0];
+  private static final byte[] NO_BYTES = {};
+
+  private byte[] array = NO_BYTES;
   private int position;
   private int limit;
 

@@ -136,6 +136,9 @@ public final class RangeIndex<T> {
 
   /** Returns the first 8 bytes of a key, padded with zeros. */
   private static long readHead(byte[] array, int keyOffset, int keyLength) {
+    if (keyLength >= Long.BYTES) {
+      return (long) ByteWriter.LONG_VIEW.get(array, keyOffset);
+    }
     long head = 0;
     for (int index = 0; index < Long.BYTES; index++) {
       head = head << Byte.SIZE | (index < keyLength ? array[keyOffset + index] & 0xFF : 0);

@@ -37,6 +37,11 @@ final class NettyEnvironment implements Environment, EventLoop {
   private volatile Supplier<BootClockReading> bootClock =
       () -> new BootClockReading(processBootId, System.nanoTime() / 1_000);
 
+  /** Each lookup of the bean takes a stream over all platform components. */
+  private static final class ThreadBeanHolder {
+    static final ThreadMXBean BEAN = ManagementFactory.getThreadMXBean();
+  }
+
   NettyEnvironment(
       EventExecutor loop,
       Executor backgroundExecutor,
@@ -158,7 +163,7 @@ final class NettyEnvironment implements Environment, EventLoop {
 
   @Override
   public OptionalLong getCpuNanos() {
-    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    ThreadMXBean threads = ThreadBeanHolder.BEAN;
     return loop.inEventLoop()
             && threads.isCurrentThreadCpuTimeSupported()
             && threads.isThreadCpuTimeEnabled()

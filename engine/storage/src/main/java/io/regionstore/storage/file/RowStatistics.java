@@ -41,13 +41,13 @@ public record RowStatistics(
 
   /** Collects the rows of one index entry after another. */
   static final class Builder {
+    private final MutationCursor mutation = new MutationCursor();
     private boolean hasDeletes;
     private int rowCount;
     private long minTimestampMicros = Long.MAX_VALUE;
     private long maxTimestampMicros = -1;
 
     void addRow(Slice storedRow) {
-      var mutation = new MutationCursor();
       mutation.reset(storedRow.getArray(), storedRow.getOffset(), storedRow.getLength());
       boolean hasCell = false;
       while (mutation.advance()) {

@@ -16,6 +16,8 @@ import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.ReadContext;
 import io.regionstore.storage.WouldBlockException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -30,6 +32,9 @@ public final class MultiScanHandler {
 
   /** Bounds the blocks that one attempt loads, which the request retains until its response. */
   private static final int MAX_BLOCKED_PAGE_COUNT = 32;
+
+  /** A larger page may hold a row whose memory the request gives up while it waits. */
+  private static final int MAX_KEPT_PAGE_BYTES = 64 << 10;
 
   private final HostContext host;
   private final RequestRouter router;
@@ -67,10 +72,16 @@ public final class MultiScanHandler {
   private final class ReadStep implements RequestRunner.Step<MultiScanResponse> {
     private final MultiScanRequest request;
     private final RequestTrace trace;
-    private final CompletableFuture<Void> barrier;
+    private CompletableFuture<Void> barrier;
 
     /** Never grows, so that an attempt after a block miss starts no loads for further scans. */
     private int maxPageCount;
+
+    /** By index, the pages that an attempt after a block miss need not read again. */
+    private final Map<Integer, ScanResponse> keptPages = new HashMap<>();
+
+    /** The newest log entry that {@link #keptPages} may depend on. */
+    private long keptLsn;
 
     ReadStep(MultiScanRequest request, RequestTrace trace, CompletableFuture<Void> barrier) {
       this.request = request;
@@ -87,11 +98,7 @@ public final class MultiScanHandler {
           response.getRejectionsList().stream().mapToInt(Rejection::getRowIndexesCount).sum();
       return rejectedCount == response.getPagesCount()
           ? router.rejectOrHoldRequest(trace, response, response.getRejectionsList())
-          : readHandler.holdResponse(
-              response,
-              readHandler.extendBarrier(barrier, request.getTableId()),
-              context,
-              MultiScanHandler::rejectScans);
+          : readHandler.holdResponse(response, barrier, context, MultiScanHandler::rejectScans);
     }
 
     private MultiScanResponse readPages(ReadContext context) {
@@ -100,15 +107,20 @@ public final class MultiScanHandler {
       var loads = new ArrayList<CompletableFuture<Void>>();
       long costBytes = 0;
       for (int index = 0; index < maxPageCount; index++) {
+        long previousLsn = context.getNewestLsn();
         try {
-          ScanResponse page = readPage(index, context);
+          ScanResponse keptPage = keptPages.get(index);
+          ScanResponse page = keptPage == null ? readPage(index, context) : keptPage;
           if (page.hasRejection()) {
             rejections.add(index, page.getRejection());
             page = ScanResponse.getDefaultInstance();
+          } else if (page.getSerializedSize() <= MAX_KEPT_PAGE_BYTES) {
+            keptPages.put(index, page);
           }
           response.addPages(page);
           costBytes += page.getSerializedSize();
         } catch (WouldBlockException blocked) {
+          context.restoreNewestLsn(previousLsn);
           loads.add(blocked.awaitReady());
         }
         costBytes += context.takeFilterCostBytes();
@@ -119,6 +131,9 @@ public final class MultiScanHandler {
           maxPageCount = index + 1;
         }
       }
+      keptLsn = Math.max(keptLsn, context.getNewestLsn());
+      context.restoreNewestLsn(keptLsn);
+      barrier = readHandler.extendBarrier(barrier, request.getTableId());
       if (!loads.isEmpty()) {
         throw new WouldBlockException(Futures.awaitAll(loads));
       }

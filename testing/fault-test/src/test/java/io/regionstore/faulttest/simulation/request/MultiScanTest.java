@@ -4,6 +4,7 @@ import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.regionstore.client.AsyncTable;
 import io.regionstore.client.InvalidRequestException;
 import io.regionstore.client.Row;
 import io.regionstore.client.RowFilter;
@@ -13,6 +14,7 @@ import io.regionstore.client.ScanPage;
 import io.regionstore.client.Selection;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
+import io.regionstore.fileservice.FileMethods;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.MultiScanRequest;
 import io.regionstore.protocol.MultiScanResponse;
@@ -25,6 +27,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -166,6 +169,31 @@ class MultiScanTest {
 
     fileServers.forEach(node -> node.getProcess().resume());
     assertThat(script.await(results)).map(MultiScanTest::joinKeys).containsExactly("0000");
+  }
+
+  @Test
+  void holdsPageFromBeforeBlockMissUntilItsWriteIsDurable() {
+    var value = new byte[100 << 10];
+    new Random(1).nextBytes(value);
+    script.await(script.table.mutate(RowMutation.create("0000").setCell(FAMILY, "q", value)));
+    script.await(script.admin.flushTable(ScriptedCluster.TABLE));
+    script.moveRegion("0000", script.findOtherServer(owner));
+    AsyncTable otherTable = script.openTableWithLocationOf("new");
+    script.put("warm", "value");
+    NetworkRule blockReads = script.countRequests(FileMethods.READ_SMALL);
+    List<Node> fileServers = script.cluster.getNodes(Node.Role.FILE_SERVER);
+    fileServers.forEach(node -> node.getProcess().setDiskLatency(Duration.ofMillis(300)));
+    var write = script.table.put("new", FAMILY, "q", "value");
+    script.simulation.runFor(Duration.ofMillis(20));
+    fileServers.forEach(node -> node.getProcess().setDiskLatency(Duration.ofMillis(1)));
+
+    var results = otherTable.scanAll(List.of(Scan.forPrefix("new"), Scan.forPrefix("0000")));
+    script.simulation.runFor(Duration.ofMillis(200));
+
+    assertThat(blockReads.getMatchCount()).isPositive();
+    assertThat(write).isNotDone();
+    assertThat(results).isNotDone();
+    assertThat(script.await(results)).map(MultiScanTest::joinKeys).containsExactly("new", "0000");
   }
 
   private MultiScanResponse callOwner(long tableId, int scanCount) {
