@@ -6,6 +6,7 @@ import io.regionstore.region.core.Rejections;
 import io.regionstore.region.core.RequestStatistics;
 import io.regionstore.region.core.RequestTrace;
 import io.regionstore.region.core.RequestTrace.Phase;
+import io.regionstore.rpc.CurrentCaller;
 import io.regionstore.runtime.ArrayScope;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
@@ -248,6 +249,12 @@ public final class RequestRunner {
     @Override
     public boolean isExpired(long nowNanos) {
       return trace.getCaller().isExpired(nowNanos);
+    }
+
+    @Override
+    public long getTimeoutNanos() {
+      long timeoutNanos = trace.getCaller().timeoutNanos();
+      return timeoutNanos == CurrentCaller.NO_TIMEOUT ? 0 : timeoutNanos;
     }
 
     @Override

@@ -40,10 +40,13 @@ public final class RequestScheduler {
   static final Duration OVERLOAD_INTERVAL = Duration.ofSeconds(1);
 
   /**
-   * Replaces {@link #MAX_QUEUE_DELAY} for small requests during an overload. Their priority extends
-   * it up to twofold.
+   * During an overload, a small request waits for this share of its timeout. That is twice the
+   * latency at which clients keep their send windows, so a backlog is not sent twice.
    */
-  static final Duration MAX_OVERLOAD_QUEUE_DELAY = Duration.ofMillis(250);
+  private static final double OVERLOAD_TIMEOUT_SHARE = 0.25;
+
+  /** The least such wait, and that of a request without a timeout. */
+  private static final Duration MIN_OVERLOAD_QUEUE_DELAY = Duration.ofMillis(250);
 
   /** Bulk work yields to small requests for this long after one has arrived. */
   static final Duration CONTENTION_INTERVAL = Duration.ofMillis(250);
@@ -86,6 +89,9 @@ public final class RequestScheduler {
 
     /** Returns whether the client has stopped waiting for the response. */
     boolean isExpired(long nowNanos);
+
+    /** Returns how long the client waits for the response in all, or 0 if it has not said so. */
+    long getTimeoutNanos();
 
     /**
      * Returns a number in [0, 1) that is equal for the parts of a batch on all servers. So they
@@ -369,12 +375,19 @@ public final class RequestScheduler {
     boolean isOverloaded =
         !queue.key.isBulk() && nowNanos - queue.createdNanos > OVERLOAD_INTERVAL.toNanos();
     double maxDelayNanos =
-        isOverloaded
-            ? MAX_OVERLOAD_QUEUE_DELAY.toNanos() * (1 + step.request.getOverloadPriority())
-            : (double) MAX_QUEUE_DELAY.toNanos();
+        isOverloaded ? computeOverloadDelayNanos(step.request) : (double) MAX_QUEUE_DELAY.toNanos();
     return step.isFirst && nowNanos - step.enqueuedNanos > maxDelayNanos
         ? OverloadCause.QUEUE_DELAY
         : null;
+  }
+
+  /** The request's priority extends the delay up to twofold. */
+  private static double computeOverloadDelayNanos(Request request) {
+    return (1 + request.getOverloadPriority())
+        * Math.clamp(
+            OVERLOAD_TIMEOUT_SHARE * (double) request.getTimeoutNanos(),
+            (double) MIN_OVERLOAD_QUEUE_DELAY.toNanos(),
+            (double) MAX_QUEUE_DELAY.dividedBy(2).toNanos());
   }
 
   private void releaseQueue(TableQueue queue) {

@@ -202,6 +202,17 @@ class RequestSchedulerTest {
   }
 
   @Test
+  void keepsAStandingQueueForAQuarterOfItsTimeout() {
+    for (int index = 0; index < 1_000; index++) {
+      scheduler.startRequest(createRequest("backlog", it -> it.timeout = Duration.ofSeconds(5)));
+    }
+    loop.runAllTimers();
+
+    // Each takes 2 ms, so 625 of them start within 1.25 s.
+    assertThat(executedNames).hasSizeBetween(625, 630);
+  }
+
+  @Test
   void executesTheRequestsOfHighestPriorityDuringAnOverload() {
     var random = new SplittableRandom(1);
     for (int turnIndex = 0; turnIndex < 1_000; turnIndex++) {
@@ -240,6 +251,7 @@ class RequestSchedulerTest {
     boolean isBulk;
     boolean isWrite = true;
     long deadlineNanos = Long.MAX_VALUE;
+    Duration timeout = Duration.ofSeconds(1);
 
     FakeRequest(String name, long tableId, Duration cost, int sizeBytes) {
       this.name = name;
@@ -271,6 +283,11 @@ class RequestSchedulerTest {
     @Override
     public boolean isExpired(long nowNanos) {
       return nowNanos >= deadlineNanos;
+    }
+
+    @Override
+    public long getTimeoutNanos() {
+      return timeout.toNanos();
     }
 
     @Override
