@@ -98,6 +98,12 @@ final class QueryBenchmark {
   private List<Query> queries = List.of(Query.values());
 
   @Option(
+      names = "--no-compaction",
+      description =
+          "Query the flushed files, whose row format is that of a busy server's last hour.")
+  private boolean skipsCompaction;
+
+  @Option(
       names = "--fleet-table",
       paramLabel = "NAME",
       description =
@@ -120,6 +126,9 @@ final class QueryBenchmark {
       for (int day = 0; day < dayCount; day++) {
         speedSums[day] = loadDay(table, day);
         client.getAdmin().flushTable(tableName);
+      }
+      if (!skipsCompaction) {
+        client.getAdmin().compactTable(tableName);
       }
       return measureQueries(table, speedSums);
     } finally {

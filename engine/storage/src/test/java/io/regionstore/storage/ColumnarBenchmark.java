@@ -129,11 +129,12 @@ final class ColumnarBenchmark {
               .setAggregate(AggregateRequest.newBuilder().addInputs(speed))
               .build();
       measurePhase(
-          "aggregate",
-          SCAN_COUNT,
-          SCAN_COUNT * keys.size(),
-          () -> scanAllPages(aggregate.toBuilder()));
+          "aggregate", SCAN_COUNT, SCAN_COUNT * keys.size(), () -> aggregateAllRows(aggregate));
     }
+  }
+
+  private void aggregateAllRows(ScanRequest aggregate) {
+    scanAllPages(aggregate.toBuilder());
   }
 
   private void readRandomRow() {

@@ -5,7 +5,6 @@ import io.regionstore.protocol.AggregateInput;
 import io.regionstore.protocol.AggregatePage;
 import io.regionstore.protocol.AggregateRequest;
 import io.regionstore.protocol.ByteText;
-import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.GroupAccumulator;
 import io.regionstore.protocol.MutationCursor;
 import io.regionstore.protocol.PackedMutations;
@@ -39,6 +38,7 @@ final class PageAggregator implements SourceCursor.EntrySink {
   private final AggregateInput[] inputs;
   private final CellFilter filter;
   private final NumberParser[] parsers;
+  private final boolean readsNumberColumns;
   private final long bucketMicros;
 
   /** 0 if all rows are one series. */
@@ -50,7 +50,7 @@ final class PageAggregator implements SourceCursor.EntrySink {
   /** The buckets in which the current row has been counted, if it has left its first. */
   private final Set<GroupAccumulator.Bucket> rowBuckets = new HashSet<>();
 
-  private final ByteWriter selectedCells = new ByteWriter(0);
+  private final PlainRowSelector plainRows;
 
   private byte[] series = Bytes.EMPTY;
   private GroupAccumulator.@Nullable Bucket lastBucket;
@@ -62,6 +62,7 @@ final class PageAggregator implements SourceCursor.EntrySink {
   /** Throws {@code INVALID_ARGUMENT} if the aggregate of {@code request} is invalid. */
   PageAggregator(ScanRequest request, CellFilter filter) {
     this.filter = filter;
+    plainRows = new PlainRowSelector(filter, this::addRow);
     AggregateRequest aggregate = request.getAggregate();
     if (aggregate.getInputsCount() > GroupAccumulator.MAX_INPUT_COUNT
         || aggregate.getBucketMicros() < 0) {
@@ -75,6 +76,11 @@ final class PageAggregator implements SourceCursor.EntrySink {
     }
     inputs = aggregate.getInputsList().toArray(AggregateInput[]::new);
     parsers = Arrays.stream(inputs).map(NumberParser::new).toArray(NumberParser[]::new);
+    readsNumberColumns =
+        parsers.length > 0
+            && filter.canTestPlainCells()
+            && !filter.selection().getIsKeysOnly()
+            && Arrays.stream(parsers).allMatch(NumberParser::canDecodeColumns);
     bucketMicros = aggregate.getBucketMicros();
     prefixLength = aggregate.getGroupsBySeries() ? request.getSeriesPrefixLength() : 0;
     groups = new GroupAccumulator(inputs.length, request.getIsReverse());
@@ -95,30 +101,14 @@ final class PageAggregator implements SourceCursor.EntrySink {
 
   /** Returns whether the numbers can come from the integers of columnar blocks. */
   boolean readsNumberColumns() {
-    return parsers.length > 0
-        && filter.canTestPlainCells()
-        && !filter.selection().getIsKeysOnly()
-        && Arrays.stream(parsers).allMatch(NumberParser::canDecodeColumns);
+    return readsNumberColumns;
   }
 
   /** Adds the selected cells of some plain and live rows. */
   @Override
   public void appendEntries(SortedBlock block, int firstIndex, int lastIndex) {
-    var key = new Slice();
-    var cells = new Slice();
-    Slice outputCells = filter.selection().getIsKeysOnly() ? new Slice() : cells;
-    int direction = lastIndex < firstIndex ? -1 : 1;
-    for (int index = firstIndex; index != lastIndex + direction; index += direction) {
-      key.readField(block.getContent(), block.getEntryOffset(index));
-      cells.readField(block.getContent(), key.getEndOffset());
-      costBytes += getRowCostBytes() + cells.getLength() / RowReader.SKIPPED_BYTES_DIVISOR;
-      if (!filter.selectsEveryColumn()) {
-        removeUnselectedCells(cells);
-      }
-      if (cells.getLength() > 0) {
-        addRow(key, outputCells);
-      }
-    }
+    plainRows.appendEntries(block, firstIndex, lastIndex);
+    costBytes += plainRows.takeCostBytes(getRowCostBytes());
   }
 
   @Override
@@ -129,7 +119,7 @@ final class PageAggregator implements SourceCursor.EntrySink {
       return this::countRows;
     }
     BlockNumbers numbers =
-        readsNumberColumns()
+        readsNumberColumns
             ? block.decodeColumns(columns -> BlockNumbers.decodeBlock(columns, filter, parsers))
             : null;
     if (numbers == null) {
@@ -209,19 +199,6 @@ final class PageAggregator implements SourceCursor.EntrySink {
         bucket.getSummary(index).addValue(number, timestampMicros);
       }
     }
-  }
-
-  private void removeUnselectedCells(Slice cells) {
-    selectedCells.truncate(0);
-    for (cell.reset(cells.getArray(), cells.getOffset(), cells.getLength()); cell.advance(); ) {
-      if (filter.selectsPlainCell(cell)) {
-        if (cell.getLength() == cells.getLength()) {
-          return;
-        }
-        selectedCells.writeBytes(cell.getArray(), cell.getOffset(), cell.getLength());
-      }
-    }
-    cells.set(selectedCells.getArray(), 0, selectedCells.getLength());
   }
 
   /** Adds rows that were not read. It requires {@link #isRowCount}. */

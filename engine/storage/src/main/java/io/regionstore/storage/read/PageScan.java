@@ -58,6 +58,9 @@ final class PageScan {
   /** Where the scan continues after a finished series. Null within a series. */
   private byte @Nullable [] seriesBoundary;
 
+  /** Null until the page takes plain rows of which it does not return every cell. */
+  private @Nullable PlainRowSelector selector;
+
   private SeriesProgress seriesProgress;
   private int rowCount;
   private long costBytes;
@@ -240,9 +243,12 @@ final class PageScan {
     if (allowedCount == 1) {
       return false;
     }
+    if (!filter.canTestPlainCells()) {
+      return false;
+    }
     return aggregator == null
-        ? filter.returnsStoredRows() && tryCopyPlainRows(rows, allowedCount)
-        : filter.canTestPlainCells() && tryAggregatePlainRows(rows, allowedCount, aggregator);
+        ? tryCopyPlainRows(rows, allowedCount)
+        : tryAggregatePlainRows(rows, allowedCount, aggregator);
   }
 
   private boolean tryAggregatePlainRows(
@@ -262,13 +268,20 @@ final class PageScan {
     long maxBytes = maxCostBytes - costBytes;
     int affordableCount = (int) Math.min(allowedCount, 1 + maxBytes / ROW_COST_BYTES);
     int previousLength = page.getLength();
-    int copiedCount =
+    if (selector == null && !filter.returnsStoredRows()) {
+      selector = new PlainRowSelector(filter, page::appendRow);
+    }
+    SourceCursor.EntrySink sink = selector == null ? page::appendEntries : selector;
+    int examinedCount =
         rows.copyPlainRows(
-            new SourceCursor.PageRequest(page::appendEntries, filter, affordableCount, maxBytes),
-            null);
-    rowCount += copiedCount;
-    addCost(Math.max(page.getLength() - previousLength, (long) ROW_COST_BYTES * copiedCount), 0);
-    return copiedCount > 0;
+            new SourceCursor.PageRequest(sink, filter, affordableCount, maxBytes), null);
+    rowCount = page.getRowCount();
+    long examinationCostBytes =
+        selector == null
+            ? (long) ROW_COST_BYTES * examinedCount
+            : selector.takeCostBytes(ROW_COST_BYTES);
+    addCost(Math.max(page.getLength() - previousLength, examinationCostBytes), 0);
+    return examinedCount > 0;
   }
 
   /** Outputs the current row, unless it has no selected cell. */
