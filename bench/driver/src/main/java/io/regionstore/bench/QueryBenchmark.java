@@ -221,7 +221,7 @@ final class QueryBenchmark {
         (_, rows) ->
             checkLatestRows(
                 rows.stream().map(QueryBenchmark::convertRow).toList(), readingIndexes));
-    if (gateway.address != null) {
+    if (gateway.address != null && queries.contains(Query.GATEWAY_LATEST_ROWS)) {
       try (var sql = new GatewayQueries(gateway.address)) {
         ByteString preparedQuery = sql.prepareLatestRows(name, FAMILY);
         measureQuery(

@@ -48,7 +48,12 @@ public record SeriesIndex(byte[] commonBytes, byte[] slots) {
 
   /** Returns null if the file has no key with {@code seriesPrefix}. */
   public @Nullable Extent findExtent(byte[] seriesPrefix) {
-    int offset = findSlotOffset(BloomFilter.hashKey(seriesPrefix, 0, seriesPrefix.length));
+    return findExtent(seriesPrefix, BloomFilter.hashKey(seriesPrefix, 0, seriesPrefix.length));
+  }
+
+  /** {@code hash} is {@link BloomFilter#hashKey} of {@code seriesPrefix}. */
+  public @Nullable Extent findExtent(byte[] seriesPrefix, long hash) {
+    int offset = findSlotOffset(hash);
     if (getRowCount(offset) == 0) {
       return null;
     }
@@ -58,6 +63,14 @@ public record SeriesIndex(byte[] commonBytes, byte[] slots) {
             createLowestKey(seriesPrefix, getMinHead(offset)),
             endHead == 0 ? Bytes.EMPTY : createLowestKey(seriesPrefix, endHead)),
         getRowCount(offset));
+  }
+
+  /** Loads the cache lines that a lookup of {@code hash} probably needs. */
+  public int touchSlots(long hash) {
+    int offset = getFirstSlotOffset(hash);
+    return slots[offset]
+        + slots[Math.min(offset + 3 * SLOT_BYTES, slots.length - 1)]
+        + commonBytes.length;
   }
 
   /** Returns the lowest key of the series whose suffix has {@code head}. */

@@ -1,9 +1,11 @@
 package io.regionstore.storage.read;
 
 import io.regionstore.storage.cache.BlockLoader;
+import io.regionstore.storage.file.BloomFilter;
 import io.regionstore.storage.file.FileSummary;
 import io.regionstore.storage.file.SeriesIndex;
 import io.regionstore.storage.read.SourceSet.BoundedFile;
+import io.regionstore.storage.row.Bytes;
 import io.regionstore.storage.row.KeyBounds;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -39,11 +41,15 @@ final class FileOrder {
   private final List<Candidate> byEndKey;
 
   // The files without suffix bounds come first.
-  private final List<BoundedFile> byMinSuffix;
-  private final List<BoundedFile> byEndSuffix;
+  private final BoundedFile[] byMinSuffix;
+  private final BoundedFile[] byEndSuffix;
 
   /** Whether all suffix bounds are for one prefix length, and so can be compared. */
   private final boolean hasComparableSuffixes;
+
+  /** Keeps the compiler from removing the loads of {@link SeriesIndex#touchSlots}. */
+  @SuppressWarnings("UnusedVariable")
+  private int touchedSum;
 
   FileOrder(List<BoundedFile> files) {
     List<Candidate> candidates =
@@ -56,11 +62,11 @@ final class FileOrder {
     byMinSuffix =
         files.stream()
             .sorted(byPrefixLength.thenComparing(BoundedFile::minSuffix, keyOrder))
-            .toList();
+            .toArray(BoundedFile[]::new);
     byEndSuffix =
         files.stream()
             .sorted(byPrefixLength.thenComparing(BoundedFile::endSuffix, keyOrder.reversed()))
-            .toList();
+            .toArray(BoundedFile[]::new);
     hasComparableSuffixes =
         files.stream()
                 .mapToInt(BoundedFile::seriesPrefixLength)
@@ -80,37 +86,37 @@ final class FileOrder {
 
   /**
    * The candidates of one series. A file's {@link SeriesIndex} is consulted only when its suffix
-   * bounds could precede the next candidate, so a read of recent rows ignores the older files.
+   * bounds could precede the next candidate, so a read of recent rows ignores the older windows.
    */
   private final class SeriesCandidates implements Iterator<Candidate> {
     private final byte[] prefix;
+    private final boolean isReverse;
     private final BlockLoader loader;
-    private final Comparator<Candidate> order;
-    private final Iterator<BoundedFile> files;
-    private final PriorityQueue<Candidate> narrowedCandidates;
+    private final BoundedFile[] files;
+    private final PriorityQueue<Candidate> candidates;
 
-    /** The first file that has not been narrowed, with its suffix bounds. */
-    private @Nullable Candidate nextFile;
+    /** The first of {@link #files} whose index has not been consulted. */
+    private int nextIndex;
 
     SeriesCandidates(byte[] prefix, boolean isReverse, BlockLoader loader) {
       this.prefix = prefix;
+      this.isReverse = isReverse;
       this.loader = loader;
-      order = isReverse ? BY_END_KEY_DESCENDING : BY_START_KEY;
-      files = (isReverse ? byEndSuffix : byMinSuffix).iterator();
-      narrowedCandidates = new PriorityQueue<>(order);
-      advanceFile();
+      files = isReverse ? byEndSuffix : byMinSuffix;
+      candidates = new PriorityQueue<>(isReverse ? BY_END_KEY_DESCENDING : BY_START_KEY);
     }
 
     @Override
     public boolean hasNext() {
-      while (nextFile != null
-          && (narrowedCandidates.isEmpty()
-              || !hasComparableSuffixes
-              || order.compare(nextFile, narrowedCandidates.element()) < 0)) {
-        narrowCandidate(nextFile);
-        advanceFile();
+      while (candidates.isEmpty() && nextIndex < files.length) {
+        addCandidates(nextIndex + 1);
       }
-      return !narrowedCandidates.isEmpty();
+      int endIndex = nextIndex;
+      while (endIndex < files.length && mayPrecede(files[endIndex], candidates.element())) {
+        endIndex++;
+      }
+      addCandidates(endIndex);
+      return !candidates.isEmpty();
     }
 
     @Override
@@ -118,31 +124,52 @@ final class FileOrder {
       if (!hasNext()) {
         throw new NoSuchElementException();
       }
-      return narrowedCandidates.remove();
+      return candidates.remove();
     }
 
-    private void advanceFile() {
-      BoundedFile file = files.hasNext() ? files.next() : null;
-      nextFile = file == null ? null : new Candidate(file, file.getSeriesBounds(prefix), 0);
+    /**
+     * Returns false only if neither {@code file} nor a later one has a row before the candidate.
+     */
+    private boolean mayPrecede(BoundedFile file, Candidate candidate) {
+      byte[] bound = candidate.bounds().getFirstBound(isReverse);
+      if (bound.length == 0) {
+        return false;
+      }
+      int length = prefix.length;
+      if (!hasComparableSuffixes || file.seriesPrefixLength() != length || bound.length < length) {
+        return true;
+      }
+      byte[] suffix = isReverse ? file.endSuffix() : file.minSuffix();
+      int order =
+          Bytes.compareRanges(suffix, 0, suffix.length, bound, length, bound.length - length);
+      return isReverse ? order > 0 : order < 0;
     }
 
-    private void narrowCandidate(Candidate candidate) {
-      FileSummary summary = candidate.file().storeFile().findCachedSummary(loader);
-      SeriesIndex seriesIndex =
-          summary != null && summary.seriesPrefixLength() == prefix.length
-              ? summary.seriesIndex()
-              : null;
-      if (seriesIndex == null) {
-        narrowedCandidates.add(candidate);
+    /** Each step is taken for all files before the next, so that their CPU cache misses overlap. */
+    private void addCandidates(int endIndex) {
+      if (endIndex == nextIndex) {
         return;
       }
-      SeriesIndex.Extent extent = seriesIndex.findExtent(prefix);
-      if (extent != null) {
-        narrowedCandidates.add(
-            new Candidate(
-                candidate.file(),
-                extent.bounds().intersect(candidate.bounds()),
-                extent.rowCount()));
+      long hash = BloomFilter.hashKey(prefix, 0, prefix.length);
+      @Nullable SeriesIndex[] seriesIndexes = new SeriesIndex[endIndex - nextIndex];
+      for (int index = 0; index < seriesIndexes.length; index++) {
+        FileSummary summary = files[nextIndex + index].storeFile().findCachedSummary(loader);
+        if (summary != null && summary.seriesPrefixLength() == prefix.length) {
+          seriesIndexes[index] = summary.seriesIndex();
+        }
+      }
+      for (SeriesIndex seriesIndex : seriesIndexes) {
+        touchedSum += seriesIndex == null ? 0 : seriesIndex.touchSlots(hash);
+      }
+      for (SeriesIndex seriesIndex : seriesIndexes) {
+        BoundedFile file = files[nextIndex++];
+        SeriesIndex.Extent extent =
+            seriesIndex != null
+                ? seriesIndex.findExtent(prefix, hash)
+                : new SeriesIndex.Extent(file.getSeriesBounds(prefix), 0);
+        if (extent != null) {
+          candidates.add(new Candidate(file, extent.bounds(), extent.rowCount()));
+        }
       }
     }
   }
