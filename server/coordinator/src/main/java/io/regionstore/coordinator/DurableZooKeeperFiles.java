@@ -15,7 +15,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.apache.zookeeper.server.DataTree;
@@ -24,6 +27,7 @@ import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.persistence.Util;
 import org.apache.zookeeper.txn.MultiTxn;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +43,7 @@ final class DurableZooKeeperFiles extends FileTxnSnapLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(DurableZooKeeperFiles.class);
   private static final String TEMPORARY_SNAPSHOT_NAME = "new-snapshot.tmp";
   private static final Duration LOG_POLL_INTERVAL = Duration.ofMillis(5);
+  private static final Duration SNAPSHOT_SYNC_INTERVAL = Duration.ofMillis(50);
   private static final int MAX_LOG_POLL_COUNT = 400;
 
   /** ZooKeeper reads the newest log file from its start before each election. */
@@ -263,8 +268,7 @@ final class DurableZooKeeperFiles extends FileTxnSnapLog {
     tree.finishReplay();
     Path temporaryFile = directory.path().resolve(TEMPORARY_SNAPSHOT_NAME);
     try {
-      new FileSnap(getSnapDir())
-          .serialize(tree, sessions, temporaryFile.toFile(), /* fsync= */ false);
+      serializeSnapshot(tree, sessions, temporaryFile);
       monitor.runOperation(Operation.WRITE, () -> ZooKeeperDirectory.syncFile(temporaryFile));
       // The file has parts of the transactions up to endZxid, which only the log can complete.
       long endZxid = tree.getLastAppliedZxid();
@@ -279,6 +283,34 @@ final class DurableZooKeeperFiles extends FileTxnSnapLog {
     } finally {
       monitor.checkDirectory();
       Files.deleteIfExists(temporaryFile);
+    }
+  }
+
+  /** One sync of a large file at the end would delay the log's syncs on the same disk. */
+  private void serializeSnapshot(DataTree tree, Map<Long, Integer> sessions, Path file)
+      throws IOException {
+    Files.write(file, new byte[0]);
+    long intervalMillis = SNAPSHOT_SYNC_INTERVAL.toMillis();
+    var syncFailure = new AtomicReference<@Nullable IOException>();
+    try (var syncer = Executors.newSingleThreadScheduledExecutor()) {
+      var _ =
+          syncer.scheduleWithFixedDelay(
+              () -> {
+                try {
+                  ZooKeeperDirectory.syncFile(file);
+                } catch (IOException exception) {
+                  syncFailure.set(exception);
+                }
+              },
+              intervalMillis,
+              intervalMillis,
+              TimeUnit.MILLISECONDS);
+      new FileSnap(getSnapDir()).serialize(tree, sessions, file.toFile(), /* fsync= */ false);
+    }
+    // The kernel reports a failed write to only one sync.
+    IOException failure = syncFailure.get();
+    if (failure != null) {
+      throw failure;
     }
   }
 

@@ -57,6 +57,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -154,9 +155,10 @@ public final class RegionServer implements Service {
     fileService = new FileServiceClient(process);
     logService = new ReplicatedLogService(process, fileService);
     master = new MasterConnection(process);
-    coordinationProbe = new OutageProbe(process.environment().getEventLoop());
-    masterProbe = new OutageProbe(process.environment().getEventLoop());
     cluster = new ClusterReplica(process.environment(), heartbeatResponder.getMap());
+    IntSupplier serverCount = () -> cluster.getMemtableUsage().getServerCount();
+    coordinationProbe = new OutageProbe(process.environment().getEventLoop(), serverCount);
+    masterProbe = new OutageProbe(process.environment().getEventLoop(), serverCount);
     trafficGate =
         new TrafficGate(
             process.environment().getEventLoop(), rateLimiter, tableLabels, this::findTableName);

@@ -80,6 +80,7 @@ final class LightServer implements AutoCloseable {
   private boolean hasLocations;
   private long newestTerm;
   private long mapVersion;
+  private int serverCount;
 
   LightServer(
       Address address,
@@ -176,8 +177,8 @@ final class LightServer implements AutoCloseable {
         .thenAccept(
             response -> {
               shardsById.put(response.getServerId(), new LightShard(this, response.getServerId()));
-              new OutageProbe(getLoop()).startProbing(() -> true, master::probe);
-              new OutageProbe(getLoop())
+              new OutageProbe(getLoop(), () -> serverCount).startProbing(() -> true, master::probe);
+              new OutageProbe(getLoop(), () -> serverCount)
                   .startProbing(() -> true, new MasterRegistry(context.coordinationStore())::read);
             });
   }
@@ -298,6 +299,7 @@ final class LightServer implements AutoCloseable {
         mapVersion > 0
             && request.getShardsList().stream().filter(ShardHeartbeat::getIsJoined).count()
                 == SHARD_COUNT;
+    serverCount = request.getMemtableUsage().getServerCount();
     master.observeMaster(newestTerm, request.getMasterAddress());
     if (request.hasMapUpdate()) {
       mapVersion = Math.max(mapVersion, request.getMapUpdate().getVersion());

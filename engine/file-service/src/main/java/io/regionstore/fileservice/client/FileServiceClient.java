@@ -261,14 +261,7 @@ public final class FileServiceClient implements FileService {
   public CompletableFuture<List<FileSummary>> listFiles() {
     return retryBriefly(cache::listFiles)
         .thenCompose(
-            files ->
-                Futures.computeInBackground(
-                    environment,
-                    () ->
-                        files
-                            .streamFiles()
-                            .map(entry -> summarizeFile(entry.getKey(), entry.getValue()))
-                            .toList()));
+            files -> Futures.computeInBackground(environment, () -> new FileSummaryList(files)));
   }
 
   @Override
@@ -663,13 +656,5 @@ public final class FileServiceClient implements FileService {
 
   private <T> CompletableFuture<T> retryBriefly(Supplier<CompletableFuture<T>> attempt) {
     return Futures.retryFor(environment, RETRY_TIME, Futures::isTransient, attempt);
-  }
-
-  private static FileSummary summarizeFile(long fileId, FileRecord file) {
-    return new FileSummary(
-        fileId,
-        file.getIsLogSegment() ? FileKind.LOG_SEGMENT : FileKind.STORE_FILE,
-        file.getCreatorId(),
-        file.hasSealedLength());
   }
 }

@@ -42,8 +42,8 @@ import org.jspecify.annotations.Nullable;
  * records, so that the size follows the number of files in use.
  */
 public final class SealedFileCache {
-  /** Their responses are one turn of the event loop, so this bounds the delay of other work. */
-  private static final int MAX_CONCURRENT_READS = 8;
+  /** Leaves most of the event loop's time to other work during a listing of uncached files. */
+  private static final int MAX_CONCURRENT_READS = 2;
 
   private static final int RECORDS_PER_READ = 128;
   private static final int MAX_RELOADED_RECORD_COUNT = 2048;

@@ -18,6 +18,7 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.PeriodicTasks;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -110,14 +111,14 @@ final class Rebalancer {
   private Map<String, Queue<FileMove>> planMoves(ReplicaInventory inventory) {
     List<RebalancePlanner.Server> servers = inventory.summarizeServers();
     List<String> serverNames = servers.stream().map(RebalancePlanner.Server::name).toList();
-    Map<Long, FileRecord> files = inventory.findHealthyStoreFiles();
+    long[] fileIds = inventory.listHealthyStoreFileIds();
     var moves = new TreeMap<String, Queue<FileMove>>();
     if (serverNames.equals(previousServerNames)) {
       long maxReceivedBytes = (long) (0.5 * repairBytesPerSecond.get() * interval.toSeconds());
       var planner = new RebalancePlanner(servers, maxReceivedBytes);
       for (long fileId : previousFileIds) {
-        FileRecord file = files.get(fileId);
-        if (file != null) {
+        if (Arrays.binarySearch(fileIds, fileId) >= 0) {
+          FileRecord file = inventory.getFileOrDefault(fileId);
           planMove(planner, file)
               .ifPresent(
                   move ->
@@ -128,7 +129,7 @@ final class Rebalancer {
       }
     }
     previousServerNames = serverNames;
-    previousFileIds = files.keySet().stream().mapToLong(Long::longValue).sorted().toArray();
+    previousFileIds = fileIds;
     if (!moves.isEmpty()) {
       LOGGER.info(
           "rebalancing moves {} replicas to {} file servers",

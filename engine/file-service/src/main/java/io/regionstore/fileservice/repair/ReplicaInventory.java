@@ -251,15 +251,17 @@ final class ReplicaInventory {
         .toList();
   }
 
-  /** Returns the sealed store files whose replica set is right. */
-  Map<Long, FileRecord> findHealthyStoreFiles() {
+  /** Returns the ids of the sealed store files whose replica set is right, in ascending order. */
+  long[] listHealthyStoreFileIds() {
     return files
         .streamFiles()
         .filter(
             entry -> !entry.getValue().getIsLogSegment() && entry.getValue().getSealedLength() > 0)
         .filter(entry -> !isNewerThanInventories(entry.getKey()))
         .filter(entry -> !needsRepair(entry.getKey(), entry.getValue()))
-        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+        .mapToLong(Map.Entry::getKey)
+        .sorted()
+        .toArray();
   }
 
   /** Returns the healthy files that match {@code isDue}, and whose shard ids no other file has. */
@@ -314,7 +316,7 @@ final class ReplicaInventory {
     return getFileOrDefault(fileId).hasShards();
   }
 
-  private FileRecord getFileOrDefault(long fileId) {
+  FileRecord getFileOrDefault(long fileId) {
     return Objects.requireNonNullElse(files.findFile(fileId), FileRecord.getDefaultInstance());
   }
 

@@ -51,6 +51,7 @@ public final class ClockVoters {
   private final BootClocks bootClocks = new BootClocks();
   private final Map<String, Sample> samplesByName = new HashMap<>();
   private final Map<String, Long> pollNanosByName = new HashMap<>();
+  private List<ServerRecord> addedRegionServers = List.of();
 
   public ClockVoters(MasterTerm term, MetadataStore store, FileServiceClient fileService) {
     this.term = term;
@@ -74,8 +75,11 @@ public final class ClockVoters {
 
   /** Adds the new processes, and reads the clocks that are due. The future never fails. */
   CompletableFuture<Void> pollClocks() {
+    List<ServerRecord> regionServers = List.copyOf(state.getServers());
+    boolean areServersVoters = regionServers.equals(addedRegionServers);
+    addedRegionServers = regionServers;
     addVoters(
-        state.getServers(),
+        areServersVoters ? List.of() : regionServers,
         fileService.listFileServers().stream()
             .filter(server -> server.state() != FileServerSummary.State.UNREACHABLE)
             .toList());
@@ -137,6 +141,7 @@ public final class ClockVoters {
    * leaves the vote with its last process. A process that is alive is added again.
    */
   public CompletableFuture<Boolean> removeVoter(String processName) {
+    addedRegionServers = List.of();
     samplesByName.remove(processName);
     pollNanosByName.remove(processName);
     return store.transact(

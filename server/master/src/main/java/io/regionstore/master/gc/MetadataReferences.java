@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -92,26 +93,48 @@ public final class MetadataReferences implements ReferenceSource {
    * that has lost commits references the files which those commits replaced.
    */
   CompletableFuture<Void> verifyReferencedFilesExist() {
-    List<Collection<MetadataRow>> rowsByStore =
-        stores.stream().map(store -> store.getState().getRows()).toList();
+    Supplier<LongStream> referencedIds = captureReferencedFileIds();
     return fileService
         .listFiles()
         .thenCompose(
             files ->
                 term.computeInBackground(
                     () ->
-                        selectAbsent(
-                            rowsByStore.stream()
-                                .flatMap(Collection::stream)
-                                .flatMap(
-                                    row ->
-                                        FileReferences.listAllFiles(
-                                            MetadataRows.getRegionRecord(row))
-                                            .stream())
-                                .mapToLong(FileReference::getFileId),
-                            files.stream().map(FileSummary::fileId).collect(Collectors.toSet()))))
+                        referencedIds
+                            .get()
+                            .filter(
+                                createAbsenceTest(files.stream().mapToLong(FileSummary::fileId)))
+                            .toArray()))
         .thenAccept(
             absentIds -> checkNoneIsReferenced("fileId", absentIds, this::isFileReferenced));
+  }
+
+  /** Returns those of {@code files} that no present row references, computed off the event loop. */
+  CompletableFuture<List<FileSummary>> selectUnreferencedFiles(List<FileSummary> files) {
+    Supplier<LongStream> referencedIds = captureReferencedFileIds();
+    return term.computeInBackground(
+        () -> {
+          LongPredicate isUnreferenced = createAbsenceTest(referencedIds.get());
+          return files.stream().filter(file -> isUnreferenced.test(file.fileId())).toList();
+        });
+  }
+
+  /** The result visits the present rows, on any thread. */
+  private Supplier<LongStream> captureReferencedFileIds() {
+    List<Collection<MetadataRow>> rowsByStore =
+        stores.stream().map(store -> store.getState().getRows()).toList();
+    return () ->
+        rowsByStore.stream()
+            .flatMap(Collection::stream)
+            .flatMap(row -> FileReferences.listAllFiles(MetadataRows.getRegionRecord(row)).stream())
+            .mapToLong(FileReference::getFileId);
+  }
+
+  /** The garbage collector would pause the process to copy a hash set of millions of ids. */
+  private static LongPredicate createAbsenceTest(LongStream presentIds) {
+    long[] sortedIds = presentIds.toArray();
+    Arrays.sort(sortedIds);
+    return id -> Arrays.binarySearch(sortedIds, id) < 0;
   }
 
   @Override

@@ -119,6 +119,12 @@ public final class OrphanSweeper {
 
   private CompletableFuture<Void> sweepStores(List<Long> logIds, List<FileSummary> files) {
     fileCount = files.size();
+    return references
+        .selectUnreferencedFiles(files)
+        .thenCompose(unreferencedFiles -> sweepFiles(logIds, unreferencedFiles));
+  }
+
+  private CompletableFuture<Void> sweepFiles(List<Long> logIds, List<FileSummary> files) {
     var candidates = new ArrayList<FileSummary>();
     return AsyncLoops.forEach(
             term.getLoop(),

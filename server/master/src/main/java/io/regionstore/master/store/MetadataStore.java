@@ -37,6 +37,14 @@ public final class MetadataStore implements MetadataCommitter {
   /** A batch takes no further transaction above this size, so that it fits one write request. */
   private static final long MAX_BATCH_BYTES = 1 << 20;
 
+  /**
+   * A write has a fixed cost on the event loop, and a large cluster always has a commit waiting. So
+   * writes start a millisecond apart for this many servers.
+   */
+  private static final int SERVERS_PER_INTERVAL_MILLISECOND = 250;
+
+  private static final int MAX_INTERVAL_MILLIS = 8;
+
   private final MasterTerm term;
   private final MetadataState state;
   private final MetadataStorage storage;
@@ -49,6 +57,7 @@ public final class MetadataStore implements MetadataCommitter {
   private Consumer<MetadataEdit> editExtender = _ -> {};
   private long lastOperationId;
   private int queuedChangeCount;
+  private boolean isWithinWriteInterval;
   private @Nullable Batch writingBatch;
 
   public MetadataStore(MasterTerm term, MetadataState state, MetadataStorage storage) {
@@ -193,9 +202,12 @@ public final class MetadataStore implements MetadataCommitter {
   }
 
   private void writeNextBatch() {
-    if (writingBatch != null || queuedBatches.isEmpty()) {
+    if (writingBatch != null
+        || queuedBatches.isEmpty()
+        || (isWithinWriteInterval && !queuedBatches.getFirst().isClosed)) {
       return;
     }
+    startWriteInterval();
     Batch batch = queuedBatches.removeFirst();
     writingBatch = batch;
     queuedChangeCount -= batch.changes.size();
@@ -210,6 +222,20 @@ public final class MetadataStore implements MetadataCommitter {
                   writeNextBatch();
                 });
     term.runInBackground(term.require(written, "a metadata write"), "metadata write");
+  }
+
+  private void startWriteInterval() {
+    int intervalMillis =
+        Math.min(state.getServers().size() / SERVERS_PER_INTERVAL_MILLISECOND, MAX_INTERVAL_MILLIS);
+    if (intervalMillis > 0 && !isWithinWriteInterval) {
+      isWithinWriteInterval = true;
+      term.schedule(
+          Duration.ofMillis(intervalMillis),
+          () -> {
+            isWithinWriteInterval = false;
+            writeNextBatch();
+          });
+    }
   }
 
   private static final class Batch {

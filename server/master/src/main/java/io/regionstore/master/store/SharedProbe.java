@@ -7,8 +7,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers the servers' probes. Each shard sends one a second, so in a large cluster those of a few
- * milliseconds share a read barrier, which starts after all of them have arrived.
+ * Answers the servers' probes. Together they send up to 500 a second, so in a large cluster those
+ * of a few milliseconds share a read barrier, which starts after all of them have arrived.
  */
 public final class SharedProbe {
   private static final int SERVERS_PER_DELAY_MILLISECOND = 100;
