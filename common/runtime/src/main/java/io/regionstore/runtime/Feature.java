@@ -13,6 +13,12 @@ public enum Feature {
   /** Shards on file servers, and the catalog records that list them. */
   ERASURE_CODING(3),
 
+  /** Log batches and store file blocks in the template codec. */
+  TEMPLATE_CODEC(3),
+
+  /** Row statistics in the indexes of store files, and series lists in their summaries. */
+  INDEX_STATISTICS(3),
+
   /** Store files of format version 3, which have columnar blocks. */
   COLUMNAR_BLOCKS(3),
 

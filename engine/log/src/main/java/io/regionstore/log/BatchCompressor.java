@@ -2,10 +2,11 @@ package io.regionstore.log;
 
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
-import io.regionstore.runtime.compression.AdaptiveCompressor;
 import io.regionstore.runtime.compression.AdaptiveCompressor.Payload;
 import io.regionstore.runtime.compression.Codec;
+import io.regionstore.runtime.compression.RecordCompressor;
 import java.nio.ByteBuffer;
+import java.util.function.BooleanSupplier;
 import java.util.zip.DataFormatException;
 
 /** Converts batches to and from the compressed format of {@link BatchHeader}. Not thread-safe. */
@@ -19,8 +20,12 @@ final class BatchCompressor {
 
   private static final int BLOCK_OFFSET = BatchHeader.SIZE_BYTES + Integer.BYTES;
 
-  private final AdaptiveCompressor compressor = new AdaptiveCompressor();
+  private final RecordCompressor compressor;
   private byte[] buffer = new byte[0];
+
+  BatchCompressor(BooleanSupplier allowsTemplates) {
+    compressor = new RecordCompressor(allowsTemplates);
+  }
 
   /**
    * Returns the stored form of {@code batch}, which is finished. It starts at index 0 of its array,

@@ -1,6 +1,8 @@
 package io.regionstore.log;
 
 import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.Feature;
+import io.regionstore.runtime.FeatureGate;
 import io.regionstore.runtime.Futures;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -20,13 +22,18 @@ final class BatchEncoder {
   private final Runnable completionListener;
 
   /** Belongs to the log executor while {@link #isCompressing}. */
-  private final BatchCompressor compressor = new BatchCompressor();
+  private final BatchCompressor compressor;
 
   private boolean isCompressing;
   private @Nullable Result lastResult;
 
-  BatchEncoder(Environment environment, boolean usesCompression, Runnable completionListener) {
+  BatchEncoder(
+      Environment environment,
+      boolean usesCompression,
+      FeatureGate features,
+      Runnable completionListener) {
     this.environment = environment;
+    compressor = new BatchCompressor(() -> features.isEnabled(Feature.TEMPLATE_CODEC));
     this.usesCompression = usesCompression;
     this.completionListener = completionListener;
   }

@@ -19,9 +19,10 @@ import java.util.zip.CRC32C;
  *
  * A record without a tag is an entry. The tags are negative, and mark a fragment of an {@link
  * EntryDictionary}, which has no LSN, or an entry that is stored as its delta. {@code format} is
- * "RSL" and a byte: 1 for plain entries, 2 for {@link Codec#LZ4}, or 3 for {@link Codec#ZSTD}.
- * {@code payloadChecksum} is the CRC32C of the stored bytes after the header. {@code checksum} is
- * that of the 20 bytes before it, so that a damaged length cannot make a batch look incomplete.
+ * "RSL" and a byte: 1 for plain entries, 2 for {@link Codec#LZ4}, 3 for {@link Codec#ZSTD}, or 4
+ * for {@link Codec#TEMPLATE}. {@code payloadChecksum} is the CRC32C of the stored bytes after the
+ * header. {@code checksum} is that of the 20 bytes before it, so that a damaged length cannot make
+ * a batch look incomplete.
  */
 record BatchHeader(int payloadBytes, long firstLsn, int payloadChecksum, Codec codec) {
   static final int SIZE_BYTES = 24;
@@ -35,7 +36,8 @@ record BatchHeader(int payloadBytes, long firstLsn, int payloadChecksum, Codec c
   private static final int PLAIN_FORMAT = 0x52534C01;
 
   /** The codecs of the consecutive formats that start at {@link #PLAIN_FORMAT}. */
-  private static final List<Codec> CODECS = List.of(Codec.NONE, Codec.LZ4, Codec.ZSTD);
+  private static final List<Codec> CODECS =
+      List.of(Codec.NONE, Codec.LZ4, Codec.ZSTD, Codec.TEMPLATE);
 
   private static final int CHECKED_BYTES = 20;
 

@@ -26,7 +26,7 @@ public final class LogSettings {
       Setting.ofBoolean(
           "log.compression",
           "true",
-          "Compresses group commits of 2 KiB to 2 MiB with zstd or LZ4. This saves network and disk bandwidth, and"
+          "Compresses group commits of 2 KiB to 2 MiB with the template codec, zstd or LZ4. This saves network and disk bandwidth, and"
               + " costs time on the region server's event loop.");
 
   public static final List<Setting<?>> ALL =

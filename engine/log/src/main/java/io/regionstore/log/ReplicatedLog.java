@@ -93,7 +93,10 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     this.policy = new GroupCommitPolicy(interval, loop.getMonotonicNanos());
     this.encoder =
         new BatchEncoder(
-            environment, context.settings().get(LogSettings.COMPRESSION), this::sendBatches);
+            environment,
+            context.settings().get(LogSettings.COMPRESSION),
+            context.features(),
+            this::sendBatches);
     this.batches = new BatchQueue(loop);
     this.dictionaries =
         new DictionaryWriter(batches, () -> scheduleBatch(/* isContended= */ false));

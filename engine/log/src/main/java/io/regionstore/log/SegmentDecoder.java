@@ -12,7 +12,8 @@ import java.nio.ByteBuffer;
  */
 final class SegmentDecoder {
   private final EntryConsumer consumer;
-  private final BatchCompressor compressor = new BatchCompressor();
+  private final BatchCompressor compressor =
+      new BatchCompressor(/* allowsTemplates= */ () -> false);
   private final EntryDictionary.Assembler assembler = new EntryDictionary.Assembler();
 
   /** Collects a header, or a whole batch once its header is known. */

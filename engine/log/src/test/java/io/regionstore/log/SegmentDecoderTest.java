@@ -91,7 +91,7 @@ class SegmentDecoderTest {
 
   @Test
   void decodesCompressedBatchesOfVaryingSize() {
-    var compressor = new BatchCompressor();
+    var compressor = new BatchCompressor(/* allowsTemplates= */ () -> true);
     var output = new ByteArrayOutputStream();
     List<ByteString> expectedEntries = new ArrayList<>();
     for (int repeatCount : List.of(2_000, 1, 9_000, 3_000)) {

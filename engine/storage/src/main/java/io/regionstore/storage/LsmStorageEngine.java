@@ -21,6 +21,7 @@ import io.regionstore.storage.cache.BlockCache;
 import io.regionstore.storage.cache.BlockLoader;
 import io.regionstore.storage.cache.ReadBudget;
 import io.regionstore.storage.file.FileExtent;
+import io.regionstore.storage.file.FileFormat;
 import io.regionstore.storage.file.FileHistory;
 import io.regionstore.storage.file.FilePrefetcher;
 import io.regionstore.storage.job.CompactionPacer;
@@ -82,6 +83,7 @@ public final class LsmStorageEngine implements StorageEngine {
   private final Duration deduplicationRetention;
   private final long maxCachedOutputBytes;
   private final FileSizePolicy fileSizePolicy;
+  private final Predicate<Feature> isFeatureEnabled;
   private final BooleanSupplier allowsColumnarBlocks;
   private final boolean isColumnarUnderLoad;
 
@@ -110,6 +112,7 @@ public final class LsmStorageEngine implements StorageEngine {
     allowsColumnarBlocks =
         () -> isColumnarConfigured && isFeatureEnabled.test(Feature.COLUMNAR_BLOCKS);
     isColumnarUnderLoad = settings.get(StorageSettings.COLUMNAR_UNDER_LOAD);
+    this.isFeatureEnabled = isFeatureEnabled;
     this.largeRows = largeRows;
     fileSizePolicy = new FileSizePolicy(settings.get(StorageSettings.MAX_FILE_SIZE), maxFileCount);
     long blockBytes = settings.get(StorageSettings.BLOCK_SIZE);
@@ -134,7 +137,7 @@ public final class LsmStorageEngine implements StorageEngine {
             compactionPacer::awaitStepPermit,
             /* cachesDataBlocks= */ false,
             /* expectedOutputBytes= */ 0,
-            /* allowsColumnarBlocks= */ false);
+            FileFormat.BASE);
     readBudget =
         new ReadBudget(environment.getEventLoop(), settings.get(StorageSettings.BLOCK_CACHE_SIZE));
     loader = new BlockLoader(fileAccess, cache, readBudget);
@@ -252,7 +255,7 @@ public final class LsmStorageEngine implements StorageEngine {
                 jobResources.blockBytes(),
                 (long) expectedFileBytes,
                 isSpill ? Long.MAX_VALUE : fileSizePolicy.selectMaxFileBytes(regionBytes),
-                !throttle.isUnlimited() && selectsColumnarBlocks(/* isLongLived= */ false)),
+                selectFormat(!throttle.isUnlimited() && canAffordColumnarBlocks())),
             inputs,
             times.readMicros(),
             getMinOperationTimeNanos(times));
@@ -484,12 +487,28 @@ public final class LsmStorageEngine implements StorageEngine {
             * (schema.getSeriesPrefixLength() > 0 ? MERGED_SERIES_BLOCK_FACTOR : 1),
         inputBytes,
         selectMaxFileBytes(store.listFiles()),
-        selectsColumnarBlocks(isLongLived));
+        selectFormat(isLongLived || canAffordColumnarBlocks()));
   }
 
   /** A busy server soon rewrites its new files, and the row format takes less CPU time. */
-  private boolean selectsColumnarBlocks(boolean isLongLived) {
-    return allowsColumnarBlocks.getAsBoolean() && (isLongLived || isColumnarUnderLoad || !isBusy());
+  private boolean canAffordColumnarBlocks() {
+    return isColumnarUnderLoad || !isBusy();
+  }
+
+  /** The template codec may be larger than zstd, so it needs the later conversion to columnar. */
+  private FileFormat selectFormat(boolean prefersColumnarBlocks) {
+    if (!isFeatureEnabled.test(Feature.INDEX_STATISTICS)) {
+      return FileFormat.BASE;
+    }
+    if (!allowsColumnarBlocks.getAsBoolean()) {
+      return FileFormat.STATISTICS;
+    }
+    if (prefersColumnarBlocks) {
+      return FileFormat.COLUMNAR;
+    }
+    return isFeatureEnabled.test(Feature.TEMPLATE_CODEC)
+        ? FileFormat.TEMPLATE
+        : FileFormat.STATISTICS;
   }
 
   private CompactionPolicy createPolicy(

@@ -80,7 +80,7 @@ final class ColumnarBenchmark {
     }
   }
 
-  private static List<Row> loadRows(String source, int rowsPerSeries) throws IOException {
+  static List<Row> loadRows(String source, int rowsPerSeries) throws IOException {
     if (!source.startsWith("@")) {
       return RowShape.valueOf(source).generateRows(ROW_COUNT / rowsPerSeries, rowsPerSeries);
     }

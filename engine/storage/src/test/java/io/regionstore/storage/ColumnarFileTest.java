@@ -147,12 +147,33 @@ final class ColumnarFileTest {
     region.compactFiles(0, 1);
     fixture.nowMicros += 301_000_000;
     region.drainCompactions();
-    assertThat(getFormatVersion()).isEqualTo(2);
+    assertThat(region.files.getFirst().getAllowsColumnarBlocks()).isFalse();
+    double templateBytes = getSizeBytes(region);
 
     fixture.nowMicros += 3_600_000_000L;
     assertThat(fixture.engine.isBusy()).isTrue();
     region.drainCompactions();
+    assertThat(region.files.getFirst().getAllowsColumnarBlocks()).isTrue();
+    assertThat(getSizeBytes(region)).isLessThan(0.9 * templateBytes);
+  }
+
+  @Test
+  void urgentFlushUsesTemplateCodecOnlyAfterTheFeatureIsEnabled() {
+    List<Row> rows = RowShape.FLEET.generateRows(500, 4);
+    fixture.areFeaturesEnabled = false;
+    writeAndFlush(region, rows);
+    assertThat(getFormatVersion()).isEqualTo(2);
+    double zstdBytes = getSizeBytes(region);
+
+    fixture.areFeaturesEnabled = true;
+    region.files.clear();
+    writeAndFlush(region, rows);
+    fixture.restartEngine();
+
     assertThat(getFormatVersion()).isEqualTo(3);
+    assertThat(getSizeBytes(region)).isLessThan(0.92 * zstdBytes);
+    assertThat(scanRows(ScanRequest.newBuilder())).isEqualTo(rows);
+    assertThat(rows).allMatch(row -> region.readRow(row.key()).equals(row.cells()));
   }
 
   private static EngineFixture createFixture(boolean isColumnar) {

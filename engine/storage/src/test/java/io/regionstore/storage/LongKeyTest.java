@@ -10,6 +10,7 @@ import io.regionstore.protocol.TableSchema;
 import io.regionstore.storage.TestData.Cell;
 import io.regionstore.storage.cache.Cacheable;
 import io.regionstore.storage.file.FileBuffer;
+import io.regionstore.storage.file.FileFormat;
 import io.regionstore.storage.file.StoreFileWriter;
 import io.regionstore.storage.row.Slice;
 import java.util.List;
@@ -83,9 +84,7 @@ class LongKeyTest {
   @Test
   void retainsABoundedPartOfTheIndexesWhileWriting() {
     var buffer = new FileBuffer(/* maxMetadataBytes= */ 1 << 20);
-    var writer =
-        new StoreFileWriter(
-            buffer, 8 << 10, /* seriesPrefixLength= */ 0, /* allowsColumnarBlocks= */ false);
+    var writer = new StoreFileWriter(buffer, 8 << 10, /* seriesPrefixLength= */ 0, FileFormat.BASE);
     for (String key : createKeys(20_000, 4_096)) {
       writer.addRow(
           Slice.wrap(TestData.toBytes(key)), Slice.wrap(TestData.packMutations(List.of(CELL))));

@@ -9,7 +9,7 @@ package io.regionstore.runtime.compression;
  * costs one copy. Probes become rarer while they agree. The selection depends on sizes and never on
  * time, so the output is deterministic.
  */
-public final class AdaptiveCompressor {
+public final class AdaptiveCompressor implements Compressor {
   private static final int MIN_SAVING_DIVISOR = 8;
 
   // The input between two probes, in multiples of the probed input's length.
@@ -25,10 +25,7 @@ public final class AdaptiveCompressor {
   /** A compressed input. It is shorter than the input unless {@code codec} is {@code NONE}. */
   public record Payload(Codec codec, int length) {}
 
-  /**
-   * Compresses {@code length} bytes to {@code target[targetOffset]}, which has space for {@link
-   * Codec#getMaxPayloadLength}.
-   */
+  @Override
   public Payload compress(byte[] source, int offset, int length, byte[] target, int targetOffset) {
     // A probe of one large value must not select the codec of thousands of small blocks.
     bytesUntilProbe -= Math.max(length, probedLength);

@@ -1,10 +1,11 @@
 package io.regionstore.runtime.compression;
 
 import com.github.luben.zstd.ZstdException;
+import java.util.List;
 import java.util.zip.DataFormatException;
 import net.jpountz.lz4.LZ4Exception;
 
-/** The encodings of a stored payload, in ascending order of CPU time. Thread-safe. */
+/** The encodings of a stored payload. Thread-safe. */
 public enum Codec {
   NONE,
 
@@ -12,7 +13,10 @@ public enum Codec {
   LZ4,
 
   /** One or more frames of RFC 8878. */
-  ZSTD;
+  ZSTD,
+
+  /** Records as differences from their predecessors. See {@link RecordTemplate}. */
+  TEMPLATE;
 
   private static final int SELF_TEST_BYTES = 1 << 10;
 
@@ -24,7 +28,7 @@ public enum Codec {
     try {
       byte[] content = new byte[SELF_TEST_BYTES];
       byte[] payload = new byte[getMaxPayloadLength(content.length)];
-      for (Codec codec : values()) {
+      for (Codec codec : List.of(LZ4, ZSTD)) {
         int payloadLength = codec.compress(content, 0, content.length, payload, 0);
         codec.decompress(payload, 0, payloadLength, content, content.length);
       }
@@ -54,6 +58,7 @@ public enum Codec {
       }
       case LZ4 -> Lz4Blocks.compress(source, offset, length, target, targetOffset);
       case ZSTD -> ZstdFrames.compress(source, offset, length, target, targetOffset);
+      case TEMPLATE -> throw new IllegalStateException("codec=TEMPLATE needs a RecordCompressor");
     };
   }
 
@@ -73,12 +78,13 @@ public enum Codec {
             }
             case LZ4 -> Lz4Blocks.decompress(source, offset, length, target, contentLength);
             case ZSTD -> ZstdFrames.decompress(source, offset, length, target, contentLength);
+            case TEMPLATE -> TemplateDecoder.decompress(source, offset, length, target);
           };
       if (actualLength != contentLength) {
         throw createFormatException(
             "it has %d bytes, expected %d".formatted(actualLength, contentLength));
       }
-    } catch (LZ4Exception | ZstdException exception) {
+    } catch (LZ4Exception | ZstdException | IndexOutOfBoundsException exception) {
       throw createFormatException(exception.toString());
     }
   }

@@ -24,7 +24,7 @@ class CompressionTest {
   private final AdaptiveCompressor compressor = new AdaptiveCompressor();
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"NONE", "LZ4", "ZSTD"})
   void restoresContentAroundFrameBoundaries(Codec codec) {
     for (int frameCount = 0; frameCount < 4; frameCount++) {
       for (int extraBytes : List.of(0, 1, MAX_FRAME_CONTENT_BYTES - 1)) {
@@ -42,7 +42,7 @@ class CompressionTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"NONE", "LZ4", "ZSTD"})
   void rejectsTruncatedPayloadAndWrongContentLength(Codec codec) {
     for (int length : List.of(BLOCK_BYTES, 2 * MAX_FRAME_CONTENT_BYTES + 1)) {
       byte[] target = allocateTarget(length);

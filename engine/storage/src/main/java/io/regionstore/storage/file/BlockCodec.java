@@ -6,6 +6,7 @@ import io.regionstore.runtime.StoreException;
 import io.regionstore.runtime.compression.AdaptiveCompressor;
 import io.regionstore.runtime.compression.AdaptiveCompressor.Payload;
 import io.regionstore.runtime.compression.Codec;
+import io.regionstore.runtime.compression.Compressor;
 import io.regionstore.storage.cache.Cacheable;
 import io.regionstore.storage.columnar.ColumnarBlock;
 import io.regionstore.storage.row.Bytes;
@@ -22,9 +23,9 @@ import java.util.zip.DataFormatException;
  * </pre>
  *
  * <p>If bit 6 of {@code kind} is set, the payload is a {@link ColumnarBlock}. Any other payload
- * that is as long as the content is the content. A shorter one is in {@link Codec#ZSTD} if the
- * highest bit of {@code kind} is set, and otherwise in {@link Codec#LZ4}. The checksum is the
- * CRC32C of the block's 8-byte file offset and all that follows the checksum.
+ * that is as long as the content is the content. A shorter one is in {@link Codec#ZSTD} if bit 7 is
+ * set, in {@link Codec#TEMPLATE} if bit 5 is, and otherwise in {@link Codec#LZ4}. The checksum is
+ * the CRC32C of the block's 8-byte file offset and all that follows the checksum.
  */
 public final class BlockCodec {
   static final int HEADER_BYTES = 13;
@@ -50,6 +51,7 @@ public final class BlockCodec {
 
   private static final int ZSTD_FLAG = 0x80;
   private static final int COLUMNAR_FLAG = 0x40;
+  private static final int TEMPLATE_FLAG = 0x20;
 
   private BlockCodec() {}
 
@@ -67,7 +69,7 @@ public final class BlockCodec {
   /** Writes one of a sequence of similar blocks, which share {@code compressor}. */
   static int encodeBlock(
       byte kind,
-      AdaptiveCompressor compressor,
+      Compressor compressor,
       byte[] content,
       int contentLength,
       long fileOffset,
@@ -80,7 +82,12 @@ public final class BlockCodec {
     } else {
       payload = compressor.compress(content, 0, contentLength, target, offset + HEADER_BYTES);
     }
-    int flaggedKind = payload.codec() == Codec.ZSTD ? kind | ZSTD_FLAG : kind;
+    int flaggedKind =
+        switch (payload.codec()) {
+          case NONE, LZ4 -> kind;
+          case ZSTD -> kind | ZSTD_FLAG;
+          case TEMPLATE -> kind | TEMPLATE_FLAG;
+        };
     return writeHeader(flaggedKind, payload.length(), contentLength, fileOffset, target, offset);
   }
 
@@ -119,7 +126,12 @@ public final class BlockCodec {
   }
 
   public static byte getKind(byte[] array, int offset) {
-    return (byte) (array[offset + KIND_OFFSET] & ~(ZSTD_FLAG | COLUMNAR_FLAG));
+    return (byte) (array[offset + KIND_OFFSET] & ~(ZSTD_FLAG | COLUMNAR_FLAG | TEMPLATE_FLAG));
+  }
+
+  /** Returns whether the block at {@code offset} has an encoding that release 0.3.0 lacks. */
+  static boolean needsVersion3(byte[] array, int offset) {
+    return (array[offset + KIND_OFFSET] & (COLUMNAR_FLAG | TEMPLATE_FLAG)) != 0;
   }
 
   private static boolean isColumnar(byte[] array, int offset) {
@@ -156,8 +168,12 @@ public final class BlockCodec {
     }
     int payloadLength = Bytes.getInt(array, offset + PAYLOAD_LENGTH_OFFSET);
     int contentLength = getContentLength(array, offset);
-    boolean isZstd = (array[offset + KIND_OFFSET] & ZSTD_FLAG) != 0;
-    Codec codec = payloadLength == contentLength ? Codec.NONE : isZstd ? Codec.ZSTD : Codec.LZ4;
+    Codec codec =
+        switch (array[offset + KIND_OFFSET] & (ZSTD_FLAG | TEMPLATE_FLAG)) {
+          case ZSTD_FLAG -> Codec.ZSTD;
+          case TEMPLATE_FLAG -> Codec.TEMPLATE;
+          default -> payloadLength == contentLength ? Codec.NONE : Codec.LZ4;
+        };
     try {
       codec.decompress(array, offset + HEADER_BYTES, payloadLength, target, contentLength);
     } catch (DataFormatException exception) {

@@ -1,6 +1,7 @@
 package io.regionstore.storage.file;
 
 import io.regionstore.runtime.compression.AdaptiveCompressor;
+import io.regionstore.runtime.compression.Compressor;
 import io.regionstore.storage.FileAccess;
 import io.regionstore.storage.cache.BlockCache;
 import io.regionstore.storage.cache.BlockId;
@@ -35,7 +36,7 @@ public final class FileBuffer {
   private final List<BlockHandle> pendingDataBlocks = new ArrayList<>();
 
   private long remainingMetadataBytes;
-  private boolean hasColumnarBlock;
+  private boolean needsVersion3;
 
   /** Creates a buffer that keeps up to {@code maxMetadataBytes} of indexes and filters. */
   public FileBuffer(long maxMetadataBytes) {
@@ -54,8 +55,7 @@ public final class FileBuffer {
     return writeBlock(kind, new AdaptiveCompressor(), content, content.length);
   }
 
-  BlockHandle writeBlock(
-      byte kind, AdaptiveCompressor compressor, byte[] content, int contentLength) {
+  BlockHandle writeBlock(byte kind, Compressor compressor, byte[] content, int contentLength) {
     reserve(BlockCodec.getMaxBlockLength(contentLength));
     return recordBlock(
         kind,
@@ -64,7 +64,6 @@ public final class FileBuffer {
   }
 
   BlockHandle writeColumnarBlock(Slice payload, int contentLength) {
-    hasColumnarBlock = true;
     reserve(BlockCodec.HEADER_BYTES + payload.getLength());
     return recordBlock(
         BlockCodec.DATA_KIND,
@@ -74,6 +73,7 @@ public final class FileBuffer {
 
   private BlockHandle recordBlock(byte kind, int length) {
     var handle = new BlockHandle(fileSizeBytes, length);
+    needsVersion3 |= BlockCodec.needsVersion3(array, pendingLength);
     pendingLength += handle.length();
     fileSizeBytes += handle.length();
     if (kind == BlockCodec.DATA_KIND || kind == BlockCodec.VALUE_KIND) {
@@ -124,7 +124,7 @@ public final class FileBuffer {
     byte[] content = summary.encode();
     byte[] footer =
         FileSummary.encodeFooter(
-            writeMetadataBlock(BlockCodec.SUMMARY_KIND, content), hasColumnarBlock);
+            writeMetadataBlock(BlockCodec.SUMMARY_KIND, content), needsVersion3);
     reserve(footer.length);
     System.arraycopy(footer, 0, array, pendingLength, footer.length);
     pendingLength += footer.length;

@@ -52,7 +52,7 @@ public record FileSummary(
 
   private static final int FORMAT_VERSION = 3;
 
-  /** The version of a file without columnar blocks, which release 0.3.0 can read. */
+  /** The version of a file without columnar or template blocks, which release 0.3.0 can read. */
   private static final int ROW_FORMAT_VERSION = 2;
 
   /** Version 1 differs from 2 only in that it has no zstd blocks. */
@@ -97,10 +97,10 @@ public record FileSummary(
     return output.toByteArray();
   }
 
-  static byte[] encodeFooter(BlockHandle summaryHandle, boolean hasColumnarBlock) {
+  static byte[] encodeFooter(BlockHandle summaryHandle, boolean needsVersion3) {
     return ByteBuffer.allocate(FOOTER_BYTES)
         .putInt(summaryHandle.length())
-        .putInt(hasColumnarBlock ? FORMAT_VERSION : ROW_FORMAT_VERSION)
+        .putInt(needsVersion3 ? FORMAT_VERSION : ROW_FORMAT_VERSION)
         .putLong(MAGIC)
         .array();
   }

@@ -2,6 +2,7 @@ package io.regionstore.storage.file;
 
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.runtime.compression.AdaptiveCompressor;
+import io.regionstore.runtime.compression.RecordCompressor;
 import io.regionstore.storage.row.Bytes;
 import io.regionstore.storage.row.Slice;
 import java.util.ArrayList;
@@ -15,10 +16,14 @@ final class SectionWriter {
   private static final int MIN_KEYS_PER_DATA_BLOCK = 32;
   private static final int MIN_KEYS_PER_INDEX_BLOCK = 128;
 
+  /** A block repeats its template, and decodes in less time than half as much zstd. */
+  private static final int TEMPLATE_BLOCK_FACTOR = 2;
+
   private final FileBuffer buffer;
   private final int blockBytes;
   private final List<BloomFilter.Builder> filters;
-  private final AdaptiveCompressor blockCompressor = new AdaptiveCompressor();
+  private final boolean hasStatistics;
+  private final RecordCompressor blockCompressor;
   private final AdaptiveCompressor valueCompressor = new AdaptiveCompressor();
   private final ByteWriter dataBlock = new ByteWriter(0);
   private final ByteWriter partitionIndex = new ByteWriter(0);
@@ -29,14 +34,17 @@ final class SectionWriter {
   private long entryCount;
   private long blockCount;
 
-  /** What the partition's index would grow by in the row format. It bounds the filters' sizes. */
+  /** What the partition's index would grow by with plain blocks. It bounds the filters' sizes. */
   private int savedIndexBytes;
 
   /** Creates a writer that ends each partition with {@code filters} of its keys. */
-  SectionWriter(FileBuffer buffer, int blockBytes, List<BloomFilter.Builder> filters) {
+  SectionWriter(
+      FileBuffer buffer, int blockBytes, List<BloomFilter.Builder> filters, FileFormat format) {
     this.buffer = buffer;
     this.blockBytes = blockBytes;
     this.filters = filters;
+    hasStatistics = format.hasStatistics();
+    blockCompressor = new RecordCompressor(() -> format == FileFormat.TEMPLATE);
   }
 
   /** Returns whether {@code value} must be added with {@link #addExternalEntry}. */
@@ -56,7 +64,9 @@ final class SectionWriter {
   void addEntry(Slice key, Slice value) {
     addToStatistics(value);
     appendEntry(key, value);
-    if (isBlockFull(dataBlock.getLength(), MIN_KEYS_PER_DATA_BLOCK)) {
+    int factor = blockCompressor.hasTemplate() ? TEMPLATE_BLOCK_FACTOR : 1;
+    if (isBlockFull(dataBlock.getLength() / factor, MIN_KEYS_PER_DATA_BLOCK)) {
+      savedIndexBytes += (factor - 1) * (lastKey.getLength() + BlockHandle.ENCODED_BYTES);
       finishFullBlock();
     }
   }
@@ -93,9 +103,8 @@ final class SectionWriter {
     entryCount++;
   }
 
-  /** Only the section of rows has filters. */
   private void addToStatistics(Slice value) {
-    if (!filters.isEmpty()) {
+    if (hasStatistics) {
       blockStatistics.addRow(value);
     }
   }

@@ -11,7 +11,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes one store file, in format version 2, or 3 if it has columnar blocks. It does no I/O.
+ * Encodes one store file, in format version 2, or 3 if it has columnar or template blocks. It does
+ * no I/O.
  *
  * <pre>
  * file             = rowPartition* deduplicationRecordPartition* summaryBlock footer
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * parts. Fixed-width integers are big-endian.
  */
 public final class StoreFileWriter {
+  private final FileFormat format;
   private final int seriesPrefixLength;
   private final FileBuffer buffer;
   private final long startOffset;
@@ -39,7 +41,8 @@ public final class StoreFileWriter {
 
   /** Writes at the end of {@code buffer}. Stored offsets count from the physical file's start. */
   public StoreFileWriter(
-      FileBuffer buffer, int blockBytes, int seriesPrefixLength, boolean allowsColumnarBlocks) {
+      FileBuffer buffer, int blockBytes, int seriesPrefixLength, FileFormat format) {
+    this.format = format;
     this.buffer = buffer;
     this.startOffset = buffer.getFileSizeBytes();
     this.seriesPrefixLength = seriesPrefixLength;
@@ -52,9 +55,10 @@ public final class StoreFileWriter {
             blockBytes,
             seriesPrefixLength > 0
                 ? List.of(keyFilter, new BloomFilter.Builder(seriesPrefixLength))
-                : List.of(keyFilter));
-    columnarRows = allowsColumnarBlocks ? new ColumnarWriter(rows, blockBytes) : null;
-    deduplicationRecords = new SectionWriter(buffer, blockBytes, List.of());
+                : List.of(keyFilter),
+            format);
+    columnarRows = format == FileFormat.COLUMNAR ? new ColumnarWriter(rows, blockBytes) : null;
+    deduplicationRecords = new SectionWriter(buffer, blockBytes, List.of(), FileFormat.BASE);
   }
 
   public void addRow(Slice key, Slice delta) {
@@ -116,7 +120,7 @@ public final class StoreFileWriter {
             requireNonNull(rowIndex),
             deduplicationRecordIndex,
             seriesIndex.buildIndex(),
-            seriesIndex.buildList(),
+            format.hasStatistics() ? seriesIndex.buildList() : null,
             /* hasPartitionGroups= */ false));
   }
 

@@ -8,6 +8,7 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Throttle;
 import io.regionstore.storage.FlushInput;
 import io.regionstore.storage.Memtable;
+import io.regionstore.storage.file.FileFormat;
 import io.regionstore.storage.file.FileHistory;
 import io.regionstore.storage.memtable.ArenaMemtable;
 import io.regionstore.storage.memtable.MemtableChanges;
@@ -62,7 +63,7 @@ public final class ChangeFlushJob {
         base.blockBytes() * BLOCK_SIZE_FACTOR,
         expectedBytes,
         /* outputMaxFileBytes= */ Long.MAX_VALUE,
-        /* allowsColumnarOutput= */ false);
+        FileFormat.STATISTICS);
   }
 
   /** Returns the input of a job that copies all of {@code changes}. */

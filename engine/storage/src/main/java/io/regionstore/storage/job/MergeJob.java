@@ -13,6 +13,7 @@ import io.regionstore.storage.SharedMemoryBudget;
 import io.regionstore.storage.cache.BlockCache;
 import io.regionstore.storage.file.ExternalValue;
 import io.regionstore.storage.file.FileBuffer;
+import io.regionstore.storage.file.FileFormat;
 import io.regionstore.storage.file.FileHistory;
 import io.regionstore.storage.file.FileStatistics;
 import io.regionstore.storage.file.StoreFileWriter;
@@ -63,7 +64,7 @@ public final class MergeJob {
       Supplier<CompletableFuture<Void>> stepPermits,
       boolean cachesDataBlocks,
       long expectedOutputBytes,
-      boolean allowsColumnarBlocks) {
+      FileFormat format) {
     public Resources withOutput(
         FileAccess outputFileAccess,
         Throttle outputThrottle,
@@ -72,7 +73,7 @@ public final class MergeJob {
         int outputBlockBytes,
         long outputBytes,
         long outputMaxFileBytes,
-        boolean allowsColumnarOutput) {
+        FileFormat outputFormat) {
       return new Resources(
           environment,
           outputFileAccess,
@@ -84,7 +85,7 @@ public final class MergeJob {
           outputStepPermits,
           cachesOutput,
           outputBytes,
-          allowsColumnarOutput);
+          outputFormat);
     }
 
     /**
@@ -229,7 +230,7 @@ public final class MergeJob {
               file.getBuffer(),
               resources.blockBytes(),
               input.filter().retention().schema().getSeriesPrefixLength(),
-              resources.allowsColumnarBlocks());
+              resources.format());
       this.bounds = bounds;
       this.isPacked = isPacked;
     }
