@@ -163,7 +163,7 @@ public final class RegionHost {
             new ArrayList<>(),
             new ArrayList<>());
 
-    var heldRequests = new HeldRequests(process.environment().getEventLoop());
+    var heldRequests = new HeldRequests(process.environment().getEventLoop(), host.regions());
     var router = new RequestRouter(host, process.address(), heldRequests);
     var spillSpace = new SpillSpace(fileService, cluster);
     admission = new WriteAdmission(host, spillSpace);
@@ -182,7 +182,8 @@ public final class RegionHost {
             host.cluster()::getClusterTimeMicros,
             announcer::announceLongStep,
             process.environment().getEventLoop(),
-            log::isOutOfSpace);
+            log::isOutOfSpace,
+            heldRequests::isPartOfBacklog);
     var presorter = new RequestPresorter(process.environment());
     readHandler = new ReadHandler(host, router, runner);
     multiScanHandler = new MultiScanHandler(host, router, runner, readHandler);

@@ -71,6 +71,10 @@ public final class RequestTrace {
     return tableId;
   }
 
+  ByteString getFirstKey() {
+    return firstKey;
+  }
+
   long getStartNanos() {
     return startNanos;
   }

@@ -23,6 +23,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,7 @@ public final class RequestRunner {
   private final Runnable longStepListener;
   private final EventLoop loop;
   private final BooleanSupplier isLogOutOfSpace;
+  private final Predicate<RequestTrace> isPartOfBacklog;
 
   /** The size of the scheduled requests that wait after a {@link WouldBlockException}. */
   private long blockedBytes;
@@ -73,7 +75,9 @@ public final class RequestRunner {
       LongSupplier clusterTimeMicros,
       Runnable longStepListener,
       EventLoop loop,
-      BooleanSupplier isLogOutOfSpace) {
+      BooleanSupplier isLogOutOfSpace,
+      Predicate<RequestTrace> isPartOfBacklog) {
+    this.isPartOfBacklog = isPartOfBacklog;
     this.loop = loop;
     this.isLogOutOfSpace = isLogOutOfSpace;
     this.clusterTimeMicros = clusterTimeMicros;
@@ -239,6 +243,11 @@ public final class RequestRunner {
     @Override
     public boolean isBulk() {
       return isBulk;
+    }
+
+    @Override
+    public boolean isPartOfBacklog() {
+      return isPartOfBacklog.test(trace);
     }
 
     @Override

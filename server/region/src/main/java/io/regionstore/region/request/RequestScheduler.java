@@ -87,6 +87,9 @@ public final class RequestScheduler {
 
     boolean isWrite();
 
+    /** Returns whether the client has probably waited for the opening of the request's region. */
+    boolean isPartOfBacklog();
+
     /** Returns whether the client has stopped waiting for the response. */
     boolean isExpired(long nowNanos);
 
@@ -122,7 +125,9 @@ public final class RequestScheduler {
     final long createdNanos;
     final RoundRobinQueue<QueuedStep> steps = new RoundRobinQueue<>();
 
-    /** These run first: they hold the blocks or results that they waited for. */
+    /**
+     * These run first: they hold the blocks that they waited for, or have waited for an opening.
+     */
     final ArrayDeque<QueuedStep> unblockedSteps = new ArrayDeque<>();
 
     long sizeBytes;
@@ -303,7 +308,7 @@ public final class RequestScheduler {
     }
     long sizeBytes = OVERHEAD_BYTES_PER_STEP + request.getSizeBytes();
     var step = new QueuedStep(request, isFirst, sizeBytes, nowNanos);
-    if (isFirst || isStepRunning) {
+    if (isFirst ? !request.isPartOfBacklog() : isStepRunning) {
       queue.steps.addElement(request.getClient(), step, /* isUrgent= */ !isFirst);
     } else {
       queue.unblockedSteps.add(step);

@@ -129,7 +129,7 @@ public final class RegionOpener {
       host.environment().reachFailpoint(Failpoint.OPEN_REPLAYED);
       LOGGER.info("Opened {} regions", regions.size());
       regions.forEach(Region::markOnline);
-      heldRequests.releaseAll();
+      heldRequests.handleOpening(regions);
       Futures.logFailure(
           Futures.retry(
               host.environment(),

@@ -39,7 +39,8 @@ class RequestRunnerTest {
           () -> 0,
           () -> {},
           loop,
-          () -> false);
+          () -> false,
+          _ -> false);
 
   @Test
   void rejectsBlockedRequestsAboveTheLimitOnTheirBytes() {

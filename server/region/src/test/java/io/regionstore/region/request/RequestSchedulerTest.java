@@ -53,6 +53,17 @@ class RequestSchedulerTest {
   }
 
   @Test
+  void runsTheBacklogOfAnOpenedRegionAheadOfQueuedRequests() {
+    startRequests("a", 1, 4, HALF_TURN, 0);
+    var retry = new FakeRequest("retry", 1, HALF_TURN, 0);
+    retry.isPartOfBacklog = true;
+    scheduler.startRequest(retry);
+    loop.runAllTimers();
+
+    assertThat(executedNames).containsExactly("a0", "a1", "retry", "a2", "a3");
+  }
+
+  @Test
   void chargesATableThatSendsOneCostlyRequestAtATime() {
     startRequests("first", 1, 1, RequestScheduler.STEP_BUDGET, 0);
     startRequests("cheap", 2, 5, HALF_TURN, 0);
@@ -249,6 +260,7 @@ class RequestSchedulerTest {
     String client = "";
     double overloadPriority;
     boolean isBulk;
+    boolean isPartOfBacklog;
     boolean isWrite = true;
     long deadlineNanos = Long.MAX_VALUE;
     Duration timeout = Duration.ofSeconds(1);
@@ -268,6 +280,11 @@ class RequestSchedulerTest {
     @Override
     public String getClient() {
       return client;
+    }
+
+    @Override
+    public boolean isPartOfBacklog() {
+      return isPartOfBacklog;
     }
 
     @Override
