@@ -75,8 +75,11 @@ final class AotTraining {
 
       List<String> lostNames = selectLostNames(client.getAdmin().getClusterStatus().masterName());
       workload.sendRequests(backlogBatchCount).join(); // The successor recovers these rows.
+      // Some of these are durable and unacknowledged, so their retries are duplicates.
+      CompletableFuture<Void> interrupted = workload.sendRequests(backlogBatchCount);
       cluster.signalProcess(LOST_REGION_SERVER, Signal.STOP);
-      CompletableFuture<Void> backlog = workload.sendRequests(backlogBatchCount);
+      CompletableFuture<Void> backlog =
+          CompletableFuture.allOf(interrupted, workload.sendRequests(backlogBatchCount));
       for (String name : lostNames) {
         cluster.signalProcess(name, Signal.KILL);
       }

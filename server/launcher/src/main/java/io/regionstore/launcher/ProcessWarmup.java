@@ -40,6 +40,8 @@ record ProcessWarmup(
     try {
       if (service instanceof ShardedRegionServer regionServer) {
         if (AotCache.isInUse() && isLoadedAtStart(regionServer)) {
+          waitUntilCompilersAreIdle();
+          ClassInitializer.initializeRegionServerClasses();
           return;
         }
         regionServer.warmUp(

@@ -23,7 +23,19 @@ public final class RequestBlocks {
   private static final long MAX_DECODED_BYTES = 4 << 20;
 
   /** A running read of blocks, which are expected to take {@code sizeBytes}. */
-  record Load(CompletableFuture<List<LoadedBlock>> blocks, long sizeBytes) {}
+  record Load(CompletableFuture<List<LoadedBlock>> blocks, long sizeBytes) {
+    // Linking the generated methods takes milliseconds, and the first load often follows a
+    // failover.
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Load load && blocks.equals(load.blocks);
+    }
+
+    @Override
+    public int hashCode() {
+      return blocks.hashCode();
+    }
+  }
 
   private final ReadBudget budget;
   private final Map<Load, CompletableFuture<Void>> completionsByLoad = new HashMap<>();
