@@ -197,7 +197,10 @@ final class ActiveMaster {
   }
 
   ServerList listServers() {
-    return ServerList.newBuilder().addAllServers(store.getState().getServers()).build();
+    return ServerList.newBuilder()
+        .addAllServers(store.getState().getServers())
+        .setHasBusyProcess(monitor.hasBusyProcess())
+        .build();
   }
 
   ClusterInfo getClusterInfo() {

@@ -4,6 +4,8 @@ import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.master.membership.FailoverProbes;
 import io.regionstore.master.membership.FailureDetector;
+import io.regionstore.master.recovery.EarlyRecovery;
+import io.regionstore.master.store.ServerList;
 import io.regionstore.master.store.WatchRequest;
 import io.regionstore.master.term.MasterSettings;
 import io.regionstore.metadata.MasterRegistry;
@@ -59,6 +61,7 @@ final class LeaderWatch {
   private CompletableFuture<?> coordinatorCheck = Futures.completedVoid();
   private long activeResponseCount;
   private boolean isLeaderWaitingForFileServers;
+  private boolean isClusterBusy;
   private boolean hasRejectedProbe;
   private boolean needsSuccessor;
 
@@ -95,7 +98,7 @@ final class LeaderWatch {
     if (failed.isDone()) {
       return;
     }
-    if (detector.isSuspect(leaderAddress) || needsSuccessor || hasRejectedProbe) {
+    if (detector.isUnusuallyLate(leaderAddress) || needsSuccessor || hasRejectedProbe) {
       probeOtherProcesses();
       reportIfFailed();
     } else if (isLeaderWaitingForFileServers) {
@@ -104,6 +107,13 @@ final class LeaderWatch {
       probes.forgetFileServerProbes();
     }
     loop.schedule(probeInterval, this::runRound);
+    if (isClusterBusy) {
+      detector.watchPeer(leaderAddress);
+    }
+    sendWatchRequest();
+  }
+
+  private void sendWatchRequest() {
     detector.expectResponse(leaderAddress);
     WatchRequest request =
         WatchRequest.newBuilder()
@@ -128,7 +138,7 @@ final class LeaderWatch {
     if (isActive && activeResponseCount++ % RESPONSES_PER_SERVER_LISTING == 0) {
       var _ =
           callLeader(MasterElection.LIST_SERVERS, Empty.getDefaultInstance())
-              .thenAccept(list -> probes.setRegionServers(list.getServersList()));
+              .thenAccept(this::processServerList);
     }
 
     listener.handleResponse(
@@ -145,6 +155,11 @@ final class LeaderWatch {
     if (needsSuccessor) {
       probeOtherProcesses();
     }
+  }
+
+  private void processServerList(ServerList list) {
+    probes.setRegionServers(list.getServersList());
+    isClusterBusy = list.getHasBusyProcess();
   }
 
   private void processFailure(Throwable failure) {
@@ -193,9 +208,18 @@ final class LeaderWatch {
 
   private final class DetectorListener implements FailureDetector.Listener {
     @Override
-    public void handleSuspicion(Address address) {
-      if (address.equals(leaderAddress) && !failed.isDone()) {
+    public void handleSilence(Address address) {
+      if (!address.equals(leaderAddress)) {
+        EarlyRecovery.prepareFollowers(context.transport(), probes.listRegionServers(), address);
+      } else if (!failed.isDone()) {
         probeOtherProcesses();
+      }
+    }
+
+    @Override
+    public void handleDisconnection(Address address) {
+      if (address.equals(leaderAddress) && !failed.isDone()) {
+        sendWatchRequest();
       }
     }
 

@@ -140,6 +140,10 @@ public final class TestCluster {
     getProcess(name).kill();
   }
 
+  public Optional<String> findUnreadyReason(String name) {
+    return servicesByName.get(name).findUnreadyReason();
+  }
+
   public SimulatedProcess getProcess(String name) {
     return processesByName.get(name);
   }
@@ -288,7 +292,12 @@ public final class TestCluster {
   }
 
   public void writeKeys(List<ByteString> keys) {
-    awaitRows(keys, this::writeRow);
+    await(startWrites(keys));
+  }
+
+  /** Repeats the write of each key until it is acknowledged. */
+  public CompletableFuture<Void> startWrites(List<ByteString> keys) {
+    return retryOnOwners(keys, this::writeRow);
   }
 
   /** Makes one attempt to write {@code key}. */
@@ -302,7 +311,7 @@ public final class TestCluster {
   }
 
   public void assertKeys(List<ByteString> keys) {
-    awaitRows(keys, this::checkRow);
+    await(retryOnOwners(keys, this::checkRow));
   }
 
   public void waitUntil(BooleanSupplier condition) {
@@ -323,18 +332,15 @@ public final class TestCluster {
     return IntStream.range(0, rowCount).mapToObj(MetadataFixture::createKey).toList();
   }
 
-  private void awaitRows(
+  private CompletableFuture<Void> retryOnOwners(
       List<ByteString> keys, BiFunction<Address, ByteString, CompletableFuture<Void>> operation) {
-    await(
-        Futures.awaitAll(
-            keys.stream()
-                .map(
-                    key ->
-                        retry(
-                            () ->
-                                locateKey(key)
-                                    .thenCompose(address -> operation.apply(address, key))))
-                .toList()));
+    return Futures.awaitAll(
+        keys.stream()
+            .map(
+                key ->
+                    retry(
+                        () -> locateKey(key).thenCompose(address -> operation.apply(address, key))))
+            .toList());
   }
 
   private CompletableFuture<Address> locateKey(ByteString key) {

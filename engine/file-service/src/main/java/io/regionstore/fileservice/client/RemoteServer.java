@@ -38,7 +38,7 @@ public final class RemoteServer {
   private static final int PROBES_PER_FREE_SPACE = 32;
 
   /** Less than the time in which the loss of a machine is detected. */
-  private static final Duration RECENT_RESPONSE_AGE = Duration.ofMillis(500);
+  private static final Duration RECENT_RESPONSE_AGE = Duration.ofMillis(100);
 
   private final ProcessContext context;
   private final EventLoop loop;

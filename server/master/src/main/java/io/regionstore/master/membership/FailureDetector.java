@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  * Decides from missing responses which processes have failed. The active master applies it to the
  * region servers, and a standby to the active master. A wrong verdict costs time, never safety.
  *
- * <p>A peer whose response is late by one tick gets a {@link LivenessProbe}. With {@code
- * master.failure-timeout} as the unit, it has failed once it is
+ * <p>A peer gets a {@link LivenessProbe} when its response is late by one tick, or in every tick
+ * while it is {@linkplain #watchPeer watched}. With {@code master.failure-timeout} as the unit, it
+ * has failed once it is
  *
  * <ul>
  *   <li>silent to that probe for 1/8, and to a {@link WitnessInquiry} too,
@@ -49,8 +50,11 @@ public final class FailureDetector {
 
   /** The owner of a detector. */
   public interface Listener {
-    /** Called once per silence, some ticks before the earliest verdict. */
-    void handleSuspicion(Address address);
+    /** Called once per silence, as soon as it is unusually long. Often no verdict follows. */
+    void handleSilence(Address address);
+
+    /** Called when a probe fails after a successful one. The process may have exited. */
+    void handleDisconnection(Address address);
 
     /** Called after each tick in which {@link #findFailure} may have a result. */
     void checkFailures();
@@ -119,6 +123,16 @@ public final class FailureDetector {
     }
   }
 
+  /**
+   * Probes {@code address} in every tick of the next failure timeout, so that the detection of its
+   * failure does not wait for a periodic call.
+   */
+  public void watchPeer(Address address) {
+    Peer peer = usePeer(address);
+    peer.watchEndNanos = peer.lastUseNanos + timeoutNanos;
+    scheduleTick();
+  }
+
   /** Probes {@code address} until it responds. */
   void probePeer(Address address) {
     Peer peer = usePeer(address);
@@ -145,6 +159,12 @@ public final class FailureDetector {
   public boolean isSuspect(Address address) {
     Peer peer = peersByAddress.get(address);
     return peer != null && isSuspect(peer);
+  }
+
+  /** Returns whether {@code address} is suspect, or in a silence that the listener was told of. */
+  public boolean isUnusuallyLate(Address address) {
+    Peer peer = peersByAddress.get(address);
+    return peer != null && (isSuspect(peer) || (peer.silence != null && peer.silence.isReported));
   }
 
   Duration getUnresponsiveDuration(Address address) {
@@ -222,7 +242,11 @@ public final class FailureDetector {
     return Math.max(silence.minTimeoutNanos + peer.extensionNanos, survivedNanos);
   }
 
-  /** Ticks run only while a response is outstanding. */
+  private boolean isWatched(Peer peer) {
+    return loop.getMonotonicNanos() - peer.watchEndNanos < 0;
+  }
+
+  /** Ticks run only while a response is outstanding, or a peer is watched. */
   private void scheduleTick() {
     if (!isTickScheduled) {
       isTickScheduled = true;
@@ -240,7 +264,7 @@ public final class FailureDetector {
     survivedResponseDelays.removeExpiredDelays();
     List<Peer> latePeers =
         peersByAddress.values().stream()
-            .filter(it -> it.isResponseDue || it.silence != null)
+            .filter(it -> it.isResponseDue || it.silence != null || isWatched(it))
             .toList();
     if (!latePeers.isEmpty()) {
       scheduleTick();
@@ -257,7 +281,8 @@ public final class FailureDetector {
     Silence silence = peer.silence;
     boolean canProbe = lastTickNanos - peer.lastProbeNanos > 2 * tickNanos;
     if (silence == null) {
-      if (canProbe && 2 * peer.unresponsiveNanos >= tickNanos) {
+      if ((peer.isConnected && isWatched(peer))
+          || (canProbe && 2 * peer.unresponsiveNanos >= tickNanos)) {
         beginSilence(peer);
       }
       return;
@@ -268,14 +293,26 @@ public final class FailureDetector {
     }
     long silenceTimeoutNanos = computeSilenceTimeoutNanos(peer, silence);
     askWitnessesIfDue(peer, silence, silenceTimeoutNanos);
-    if (!silence.isSuspect
-        && silence.durationNanos * CONFIRMED_SILENCE_TICKS
-            >= silenceTimeoutNanos * SUSPICION_TICKS) {
-      silence.isSuspect = true;
-      if (listener != null) {
-        listener.handleSuspicion(peer.address);
-      }
+    silence.isSuspect |=
+        silence.durationNanos * CONFIRMED_SILENCE_TICKS >= silenceTimeoutNanos * SUSPICION_TICKS;
+    if (listener != null
+        && !silence.isReported
+        && (silence.isSuspect || isUnusual(peer, silence, silenceTimeoutNanos))) {
+      silence.isReported = true;
+      listener.handleSilence(peer.address);
     }
+  }
+
+  /**
+   * With the least timeout, the first tick of a silence is unusual unless the peer has recently
+   * survived one. Half a tick is the tolerance for late timers.
+   */
+  private boolean isUnusual(Peer peer, Silence silence, long silenceTimeoutNanos) {
+    long usualNanos =
+        Math.max(
+            survivedSilences.getDelayNanos(peer.address),
+            silenceTimeoutNanos / CONFIRMED_SILENCE_TICKS - tickNanos);
+    return silence.durationNanos >= usualNanos + tickNanos / 2;
   }
 
   /** The first inquiry ends a tick before the timeout. Others follow while the peer is silent. */
@@ -315,10 +352,14 @@ public final class FailureDetector {
     Futures.handleOutcome(
         silence.probe,
         (_, failure) -> {
+          boolean hasDisconnected = peer.isConnected && failure != null;
           peer.isConnected = failure == null;
           // The caller's own call is refused too, and knows which incarnation that ends.
           if (failure == null || StoreException.getCode(failure) == ErrorCode.CONNECTION_REFUSED) {
             endSilence(peer);
+          }
+          if (hasDisconnected && listener != null) {
+            listener.handleDisconnection(peer.address);
           }
         });
   }
@@ -334,6 +375,7 @@ public final class FailureDetector {
     final Address address;
     long lastUseNanos;
     long lastProbeNanos;
+    long watchEndNanos;
 
     /** Whether the last probe that has ended was successful. */
     boolean isConnected;
@@ -350,6 +392,7 @@ public final class FailureDetector {
     Peer(Address address, long lastProbeNanos) {
       this.address = address;
       this.lastProbeNanos = lastProbeNanos;
+      watchEndNanos = lastProbeNanos;
     }
   }
 
@@ -359,6 +402,7 @@ public final class FailureDetector {
     final long minTimeoutNanos;
     CompletableFuture<?> probe = Futures.completedVoid();
     long durationNanos;
+    boolean isReported;
     boolean isSuspect;
     @Nullable WitnessInquiry inquiry;
     long nextInquiryNanos;

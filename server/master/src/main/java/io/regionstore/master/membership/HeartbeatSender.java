@@ -29,6 +29,9 @@ final class HeartbeatSender {
   /** A larger cluster gets its heartbeats in turns, so that their cost has a bound. */
   private static final int MAX_HEARTBEATS_PER_ROUND = 160;
 
+  /** Their probes are as many as the heartbeats at that bound. */
+  private static final int MAX_WATCHED_PROCESS_COUNT = 40;
+
   /** An exiting process closes its connections and its port in any order. */
   private static final int MAX_RESENDS_AFTER_RESET = 2;
 
@@ -93,15 +96,31 @@ final class HeartbeatSender {
     List<ProcessSession> processes = parts.registry.listProcesses();
     int turnCount = Math.ceilDiv(processes.size(), MAX_HEARTBEATS_PER_ROUND);
     roundCount++;
+    processes.stream()
+        .filter(ProcessSession::isBusy)
+        .limit(MAX_WATCHED_PROCESS_COUNT)
+        .forEach(process -> parts.detector.watchPeer(process.address));
     for (int index = 0; index < processes.size(); index++) {
-      if ((index + roundCount) % turnCount == 0) {
-        ProcessSession process = processes.get(index);
+      ProcessSession process = processes.get(index);
+      // The index changes with each death, so it selects only the first turn.
+      if (process.nextHeartbeatRound == 0) {
+        process.nextHeartbeatRound = roundCount + (index + roundCount) % turnCount;
+      }
+      if (process.nextHeartbeatRound <= roundCount) {
+        process.nextHeartbeatRound = roundCount + turnCount;
         parts.detector.expectResponse(process.address);
         term.runInBackground(
             sendHeartbeat(process, parts.reports::takeDueReport, MAX_RESENDS_AFTER_RESET),
             "heartbeat");
       }
     }
+  }
+
+  /** Finds out without delay whether {@code process} has exited. */
+  void checkForExit(ProcessSession process) {
+    term.runInBackground(
+        sendHeartbeat(process, session -> !session.isJoined(), MAX_RESENDS_AFTER_RESET),
+        "heartbeat");
   }
 
   /** Sends the present map to every process that lacks it. */

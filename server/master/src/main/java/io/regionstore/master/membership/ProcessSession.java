@@ -14,6 +14,8 @@ final class ProcessSession {
   /** The time constant of the moving mean in {@link #getPausedShare}. */
   private static final double PAUSE_MEMORY_NANOS = 1e9;
 
+  private static final double MIN_BUSY_OPERATIONS_PER_SECOND = 500;
+
   final Address address;
 
   /** The live shards, in id order. */
@@ -24,6 +26,9 @@ final class ProcessSession {
 
   /** The last version that this process must get before its next periodic heartbeat. */
   long urgentMapVersion;
+
+  /** The round of the next periodic heartbeat, or 0 before the first. */
+  long nextHeartbeatRound;
 
   private HeartbeatResponse lastResponse = HeartbeatResponse.getDefaultInstance();
   private OptionalLong lastResponseNanos = OptionalLong.empty();
@@ -52,6 +57,12 @@ final class ProcessSession {
   /** Returns an upper bound on the master's monotonic clock minus that of this joined process. */
   long getMaxMonotonicLeadMicros() {
     return lastResponseNanos.orElseThrow() / 1_000 - lastResponse.getMonotonicClockMicros();
+  }
+
+  /** Returns whether a stall of this process would delay many requests. */
+  boolean isBusy() {
+    return shards.stream().mapToDouble(shard -> shard.load.operationsPerSecond()).sum()
+        >= MIN_BUSY_OPERATIONS_PER_SECOND;
   }
 
   boolean isJoined() {

@@ -66,7 +66,7 @@ public final class ServerMonitor {
   private final HealthPolicy policy;
   private final ReplayPeriod replayPeriod;
   private final RecentRegionIds locatedRegionIds = new RecentRegionIds(MAX_PRIORITY_REGION_COUNT);
-  private final List<LongConsumer> suspicionListeners = new ArrayList<>();
+  private final List<LongConsumer> silenceListeners = new ArrayList<>();
 
   /** The processes that joined and were later found unresponsive, until they respond again. */
   private final Set<Address> timedOutAddresses = new HashSet<>();
@@ -130,8 +130,8 @@ public final class ServerMonitor {
   }
 
   /** Passes the id of each server that falls silent to {@code listener}. No verdict need follow. */
-  public void addSuspicionListener(LongConsumer listener) {
-    suspicionListeners.add(listener);
+  public void addSilenceListener(LongConsumer listener) {
+    silenceListeners.add(listener);
   }
 
   public CompletableFuture<RegisterResponse> register(RegisterRequest request) {
@@ -282,6 +282,11 @@ public final class ServerMonitor {
   /** Returns the regions that clients have looked up last, at any server. */
   public RecentRegionIds getLocatedRegionIds() {
     return locatedRegionIds;
+  }
+
+  /** Returns whether a failure would delay many requests. */
+  public boolean hasBusyProcess() {
+    return registry.listProcesses().stream().anyMatch(ProcessSession::isBusy);
   }
 
   public long getLastJoinNanos() {
@@ -455,11 +460,20 @@ public final class ServerMonitor {
 
   private final class DetectorListener implements FailureDetector.Listener {
     @Override
-    public void handleSuspicion(Address address) {
+    public void handleSilence(Address address) {
       if (term.isActive()) {
         registry
             .listShards(address)
-            .forEach(shard -> suspicionListeners.forEach(it -> it.accept(shard.getId())));
+            .forEach(shard -> silenceListeners.forEach(it -> it.accept(shard.getId())));
+      }
+    }
+
+    @Override
+    public void handleDisconnection(Address address) {
+      if (term.isActive()) {
+        registry.listShards(address).stream()
+            .findFirst()
+            .ifPresent(shard -> heartbeats.checkForExit(registry.getProcess(shard)));
       }
     }
 

@@ -69,7 +69,7 @@ final class SurvivedDelays {
     return index < 0 ? 0 : SHARED_DELAY_FACTOR * sortedNanos[index];
   }
 
-  private long getDelayNanos(Address address) {
+  long getDelayNanos(Address address) {
     Delay delay = delaysByAddress.get(address);
     return delay == null ? 0 : delay.durationNanos;
   }

@@ -4,6 +4,8 @@ import io.regionstore.log.LogService;
 import io.regionstore.master.membership.FailoverProbes;
 import io.regionstore.master.store.ServerRecord;
 import io.regionstore.master.term.MasterTerm;
+import io.regionstore.rpc.Address;
+import io.regionstore.rpc.Transport;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -12,8 +14,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * The steps of {@link ServerRecovery} that need no metadata, and so run during the activation of a
- * term: for each server that has failed with the predecessor, the fence of its log and the
- * preparation of its followers. Both are safe at any time, and cost nothing when the recovery
+ * term or before it: for each server that has failed with the predecessor, the preparation of its
+ * followers and the fence of its log. Both are safe at any time, and cost nothing when the recovery
  * repeats them.
  */
 public final class EarlyRecovery {
@@ -37,18 +39,19 @@ public final class EarlyRecovery {
     }
   }
 
-  private void recoverNewlyFailedServers() {
-    Set<Long> failedIds = Set.copyOf(probes.listFailedServerIds());
-    if (startedServerIds.containsAll(failedIds)) {
-      return;
-    }
-    List<ServerRecord> servers = probes.listRegionServers();
+  /** Prepares the followers of those {@code servers} whose process is at {@code silentAddress}. */
+  public static void prepareFollowers(
+      Transport transport, List<ServerRecord> servers, Address silentAddress) {
     var ring = new FollowerRing(servers);
-    for (ServerRecord server : servers) {
-      long logId = server.getServerId();
-      if (failedIds.contains(logId) && startedServerIds.add(logId)) {
+    servers.stream()
+        .filter(server -> Address.parse(server.getAddress()).equals(silentAddress))
+        .forEach(server -> Followers.requestPreparation(transport, ring, server));
+  }
+
+  private void recoverNewlyFailedServers() {
+    for (long logId : probes.listFailedServerIds()) {
+      if (startedServerIds.add(logId)) {
         term.runInBackground(logService.fenceLog(logId), "fencing serverId=" + logId);
-        Followers.requestPreparation(term.getContext().transport(), ring, server);
       }
     }
   }

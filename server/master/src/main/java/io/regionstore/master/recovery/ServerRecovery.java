@@ -87,7 +87,7 @@ public final class ServerRecovery {
 
   public void start() {
     monitor.addDeathListener(this::recoverServer);
-    monitor.addSuspicionListener(
+    monitor.addSilenceListener(
         serverId ->
             term.runInBackground(followers.prepareTakeover(serverId), "preparing a takeover"));
     scheduler.start();
@@ -289,13 +289,19 @@ public final class ServerRecovery {
         .thenApply(_ -> records);
   }
 
+  /** A follower may have responded to the preparation before any heartbeat of this term. */
   private List<Followers.Candidate> listAvailableCandidates(long serverId) {
     Set<Long> targetIds =
         Placement.excludeSlowServers(monitor.listTakeoverTargets()).stream()
             .map(ServerSession::getId)
             .collect(Collectors.toSet());
     return candidatesByServerId.getOrDefault(serverId, List.of()).stream()
-        .filter(candidate -> targetIds.contains(candidate.serverId()))
+        .filter(
+            candidate -> {
+              ServerSession follower = monitor.findSession(candidate.serverId());
+              return targetIds.contains(candidate.serverId())
+                  || (follower != null && !follower.isJoined());
+            })
         .toList();
   }
 

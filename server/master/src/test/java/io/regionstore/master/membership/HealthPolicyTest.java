@@ -2,19 +2,23 @@ package io.regionstore.master.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.regionstore.fileservice.FileMethods;
 import io.regionstore.master.TestCluster;
+import io.regionstore.master.store.MetadataFixture;
 import io.regionstore.master.store.MetadataRow;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.AlterTableRequest;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.RegisterRequest;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.SimulatedProcess;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -53,6 +57,55 @@ class HealthPolicyTest {
     server.pause();
 
     assertThat(measureMillisUntil(Failpoint.TAKEOVER_LOG_FENCED)).isBetween(140L, 270L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30, 60, 90})
+  void preparesFollowersOfBusyServerWithin55MillisAndFencesItWithin165(int phaseMillis) {
+    makeServerBusy();
+    runForMillis(phaseMillis);
+    NetworkRule preparations = countRequests(ClusterMethods.PREPARE_TAKEOVER);
+    server.pause();
+
+    long preparationMillis = measureMillis(() -> preparations.getMatchCount() > 0);
+
+    assertThat(preparationMillis).isBetween(20L, 55L);
+    assertThat(preparationMillis + measureMillisUntil(Failpoint.TAKEOVER_LOG_FENCED))
+        .isBetween(120L, 165L);
+  }
+
+  @Test
+  void preparesFollowersOnceForRecurringShortPauses() {
+    makeServerBusy();
+    NetworkRule preparations = countRequests(ClusterMethods.PREPARE_TAKEOVER);
+
+    for (int round = 0; round < 10; round++) {
+      pauseProcesses(List.of(server), 45);
+      runForMillis(62);
+    }
+
+    assertThat(preparations.getMatchCount()).isEqualTo(otherServers.size());
+    assertNoRegionIsReassigned();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30, 60, 90})
+  void fencesBusyServerWithin45MillisOfItsExit(int phaseMillis) {
+    makeServerBusy();
+    runForMillis(phaseMillis);
+    server.kill();
+
+    assertThat(measureMillisUntil(Failpoint.TAKEOVER_LOG_FENCED)).isLessThan(45);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30, 60, 90})
+  void replacesPausedMasterOfBusyClusterWithin165Millis(int phaseMillis) {
+    makeServerBusy();
+    runForMillis(phaseMillis);
+    cluster.getActiveMaster().pause();
+
+    assertThat(measureMillisUntil(Failpoint.MASTER_ELECTED)).isBetween(120L, 165L);
   }
 
   @Test
@@ -160,6 +213,33 @@ class HealthPolicyTest {
   }
 
   @Test
+  void keepsServerWhoseLogIsLastToLeaveSharedStall() {
+    listFileServers().forEach(SimulatedProcess::pause);
+    var writes =
+        cluster.startWrites(
+            IntStream.range(0, SERVER_COUNT)
+                .mapToObj(index -> MetadataFixture.createKey(10 * index))
+                .toList());
+    runForMillis(30_000);
+    assertThat(writes).isNotDone();
+    NetworkRule lateAppends =
+        simulation
+            .getNetwork()
+            .delayMessages(
+                it ->
+                    it.source().equals(server.getAddress())
+                        && it.method().name().equals("AppendLogSegment"),
+                Duration.ofMillis(500))
+            .limitTo(3);
+
+    listFileServers().forEach(SimulatedProcess::resume);
+    cluster.await(writes);
+
+    assertThat(lateAppends.getMatchCount()).isEqualTo(3);
+    assertNoRegionIsReassigned();
+  }
+
+  @Test
   void fencesMajorityOnlyAfterLongerTimeout() {
     otherServers.forEach(SimulatedProcess::pause);
 
@@ -249,6 +329,22 @@ class HealthPolicyTest {
     assertThat(countServerRows()).isEqualTo(SERVER_COUNT);
   }
 
+  private void makeServerBusy() {
+    ByteString key =
+        cluster.listRegions().stream()
+            .filter(region -> region.getServerName().equals(server.getName()))
+            .findFirst()
+            .orElseThrow()
+            .getStartKey()
+            .concat(ByteString.copyFromUtf8("0"));
+    cluster.writeKeys(Collections.nCopies(2_000, key));
+    runForMillis(3_100);
+  }
+
+  private NetworkRule countRequests(RpcMethod<?, ?> method) {
+    return simulation.getNetwork().delayMessages(NetworkRule.matchRequests(method), Duration.ZERO);
+  }
+
   private long countServerRows() {
     return cluster.listMetadataRows().stream().filter(MetadataRow::hasServer).count();
   }
@@ -281,10 +377,7 @@ class HealthPolicyTest {
 
   /** A server without regions reaches no failpoint of a takeover. */
   private long measureMillisUntilFence() {
-    NetworkRule fences =
-        simulation
-            .getNetwork()
-            .delayMessages(NetworkRule.matchRequests(FileMethods.FENCE), Duration.ZERO);
+    NetworkRule fences = countRequests(FileMethods.FENCE);
     return measureMillis(() -> fences.getMatchCount() > 0);
   }
 

@@ -26,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -164,6 +165,34 @@ class StandbyTest {
     cluster.waitUntil(() -> loss.getMatchCount() > 0);
     loss.remove();
     cluster.simulation.runFor(Duration.ofSeconds(7));
+
+    assertTakeoverKeepsRegions(cluster);
+  }
+
+  /** The first loss makes the standby start again, and each later one makes it repeat a request. */
+  @Test
+  void completesTheFirstCopyIfEverySecondResponseIsLost() {
+    var cluster = new TestCluster(1, 2, Map.of());
+    String standbyName = cluster.getStandbyName();
+    cluster.getProcess(standbyName).kill();
+    cluster.createTable(REGION_COUNT);
+    cluster.writeRows(ROW_COUNT);
+    var responseCount = new AtomicInteger();
+    NetworkRule loss =
+        cluster
+            .simulation
+            .getNetwork()
+            .dropMessages(
+                NetworkRule.matchReplies(MetadataFeed.FOLLOW_METADATA)
+                    .and(_ -> responseCount.getAndIncrement() % 2 == 0));
+
+    cluster.start(standbyName);
+    for (int key = 1; key < ROW_COUNT; key++) {
+      splitAt(cluster, key);
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(loss.getMatchCount()).isGreaterThan(3);
+    assertThat(cluster.findUnreadyReason(standbyName)).isEmpty();
 
     assertTakeoverKeepsRegions(cluster);
   }

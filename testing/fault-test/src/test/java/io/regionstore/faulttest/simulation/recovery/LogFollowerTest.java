@@ -97,6 +97,26 @@ class LogFollowerTest {
   }
 
   @Test
+  void usesCopyOfFollowerThatHasNotYetRespondedToNewMaster() {
+    startCluster(Map.of());
+    writeAndShipRows();
+    Node follower = findFollower();
+    script
+        .simulation
+        .getNetwork()
+        .delayMessages(
+            NetworkRule.matchReplies(ClusterMethods.HEARTBEAT)
+                .and(message -> message.source().equals(follower.getAddress())),
+            Duration.ofMillis(300));
+
+    owner.getProcess().kill();
+    script.cluster.getActiveMaster().getProcess().kill();
+
+    assertExpectedRows();
+    assertThat(countRegionsOpenedFromCopies()).isEqualTo(script.listRegions().size());
+  }
+
+  @Test
   void replaysRangeWhoseOlderRowsWereNeverShipped() {
     startCluster(Map.of());
     NetworkRule lostShipments = dropShipments();
