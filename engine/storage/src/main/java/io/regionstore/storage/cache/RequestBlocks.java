@@ -27,8 +27,9 @@ public final class RequestBlocks {
     // Linking the generated methods takes milliseconds, and the first load often follows a
     // failover.
     @Override
+    @SuppressWarnings("ReferenceEquality")
     public boolean equals(@Nullable Object other) {
-      return other instanceof Load load && blocks.equals(load.blocks);
+      return other instanceof Load load && blocks == load.blocks;
     }
 
     @Override
