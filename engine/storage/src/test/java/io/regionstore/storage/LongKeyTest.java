@@ -84,7 +84,13 @@ class LongKeyTest {
   @Test
   void retainsABoundedPartOfTheIndexesWhileWriting() {
     var buffer = new FileBuffer(/* maxMetadataBytes= */ 1 << 20);
-    var writer = new StoreFileWriter(buffer, 8 << 10, /* seriesPrefixLength= */ 0, FileFormat.BASE);
+    var writer =
+        new StoreFileWriter(
+            buffer,
+            8 << 10,
+            /* seriesPrefixLength= */ 0,
+            FileFormat.BASE,
+            FileFormat.BASE.createCompressor());
     for (String key : createKeys(20_000, 4_096)) {
       writer.addRow(
           Slice.wrap(TestData.toBytes(key)), Slice.wrap(TestData.packMutations(List.of(CELL))));

@@ -24,6 +24,10 @@ public final class RecordCompressor implements Compressor {
   private static final int MAX_INPUT_BYTES = 2 << 20;
   private static final int MAX_SAMPLE_BYTES = 40 << 10;
   private static final int MIN_SAVING_DIVISOR = 8;
+
+  /** A shorter input, such as the last of a file, says little about the template. */
+  private static final int MIN_INPUT_PER_TEMPLATE_BYTE = 8;
+
   private static final double MAX_RATIO_GROWTH = 1.25;
 
   // In inputs. Learning takes as long as zstd needs for several blocks.
@@ -107,6 +111,9 @@ public final class RecordCompressor implements Compressor {
             ? input.length / 2
             : general.length() + general.length() / MIN_SAVING_DIVISOR;
     if (payloadLength > maxLength) {
+      if (template != null && input.length < MIN_INPUT_PER_TEMPLATE_BYTE * template.length) {
+        return general;
+      }
       template = inputsUntilLearning < 0 ? learnTemplate(input, maxLength) : null;
       payloadLength = encodeRecords(template, input);
     }

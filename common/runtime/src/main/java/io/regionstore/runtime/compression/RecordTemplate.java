@@ -98,7 +98,7 @@ final class RecordTemplate {
   RecordMask getMask(int minChangeClass) {
     RecordMask mask = masksByChangeClass[minChangeClass];
     if (mask == null) {
-      mask = new RecordMask(this, minChangeClass);
+      mask = RecordMask.resolveMask(this, minChangeClass);
       masksByChangeClass[minChangeClass] = mask;
     }
     return mask;

@@ -5,7 +5,6 @@ import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.FamilyTimeRange;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.MutationCursor;
-import io.regionstore.protocol.MutationType;
 import io.regionstore.protocol.SeriesBounds;
 import io.regionstore.storage.row.Bytes;
 import io.regionstore.storage.row.DeduplicationKeys;
@@ -30,6 +29,7 @@ public final class FileStatistics {
   private final Extremes rowKeys = new Extremes();
   private final Extremes suffixes = new Extremes();
   private final MutationCursor mutation = new MutationCursor();
+  private final RowStatistics.Builder lastRow = new RowStatistics.Builder();
   private final Slice suffix = new Slice();
   private int minRetentionVersion = Integer.MAX_VALUE;
   private int maxRowBytes;
@@ -42,8 +42,12 @@ public final class FileStatistics {
     this.seriesPrefixLength = seriesPrefixLength;
   }
 
-  /** Adds a row. Rows arrive in key order, before all deduplication records. */
-  void addRow(Slice key, Slice delta) {
+  /**
+   * Adds a row, and returns its statistics until the next call. Rows arrive in key order, before
+   * all deduplication records.
+   */
+  RowStatistics.Builder addRow(Slice key, Slice delta) {
+    lastRow.clear();
     rowKeys.addHighestValue(key);
     rowCount++;
     minKeyHash =
@@ -60,7 +64,7 @@ public final class FileStatistics {
     mutation.reset(delta.getArray(), delta.getOffset(), delta.getLength());
     boolean hasCell = false;
     while (mutation.advance()) {
-      if (mutation.getType() == MutationType.SET_CELL) {
+      if (lastRow.addMutation(mutation)) {
         getSampler(mutation.getFamilyId())
             .addCell(mutation.getTimestampMicros(), mutation.getLength());
         hasCell = true;
@@ -71,6 +75,8 @@ public final class FileStatistics {
     tombstoneCount += hasCell ? 0 : 1;
     // The delta may be large, and the job may run for long.
     mutation.reset(Bytes.EMPTY, 0, 0);
+    lastRow.finishRow(hasCell);
+    return lastRow;
   }
 
   /** Adds a deduplication record. Deduplication records arrive by ascending operation time. */

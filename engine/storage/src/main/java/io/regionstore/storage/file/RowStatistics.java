@@ -51,14 +51,23 @@ public record RowStatistics(
       mutation.reset(storedRow.getArray(), storedRow.getOffset(), storedRow.getLength());
       boolean hasCell = false;
       while (mutation.advance()) {
-        if (mutation.getType() == MutationType.SET_CELL) {
-          hasCell = true;
-          minTimestampMicros = Math.min(minTimestampMicros, mutation.getTimestampMicros());
-          maxTimestampMicros = Math.max(maxTimestampMicros, mutation.getTimestampMicros());
-        } else {
-          hasDeletes |= mutation.getType() != MutationType.RETENTION_VERSION;
-        }
+        hasCell |= addMutation(mutation);
       }
+      finishRow(hasCell);
+    }
+
+    /** Returns whether {@code mutation} is a cell. */
+    boolean addMutation(MutationCursor mutation) {
+      if (mutation.getType() != MutationType.SET_CELL) {
+        hasDeletes |= mutation.getType() != MutationType.RETENTION_VERSION;
+        return false;
+      }
+      minTimestampMicros = Math.min(minTimestampMicros, mutation.getTimestampMicros());
+      maxTimestampMicros = Math.max(maxTimestampMicros, mutation.getTimestampMicros());
+      return true;
+    }
+
+    void finishRow(boolean hasCell) {
       hasDeletes |= !hasCell;
       rowCount++;
     }
@@ -81,11 +90,15 @@ public record RowStatistics(
               .putLong(minTimestampMicros)
               .putLong(maxTimestampMicros)
               .array();
+      clear();
+      return encoded;
+    }
+
+    void clear() {
       hasDeletes = false;
       rowCount = 0;
       minTimestampMicros = Long.MAX_VALUE;
       maxTimestampMicros = -1;
-      return encoded;
     }
   }
 }

@@ -39,12 +39,16 @@ final class SectionWriter {
 
   /** Creates a writer that ends each partition with {@code filters} of its keys. */
   SectionWriter(
-      FileBuffer buffer, int blockBytes, List<BloomFilter.Builder> filters, FileFormat format) {
+      FileBuffer buffer,
+      int blockBytes,
+      List<BloomFilter.Builder> filters,
+      RecordCompressor blockCompressor,
+      boolean hasStatistics) {
     this.buffer = buffer;
     this.blockBytes = blockBytes;
     this.filters = filters;
-    hasStatistics = format.hasStatistics();
-    blockCompressor = new RecordCompressor(() -> format == FileFormat.TEMPLATE);
+    this.hasStatistics = hasStatistics;
+    this.blockCompressor = blockCompressor;
   }
 
   /** Returns whether {@code value} must be added with {@link #addExternalEntry}. */
@@ -63,6 +67,18 @@ final class SectionWriter {
 
   void addEntry(Slice key, Slice value) {
     addToStatistics(value);
+    addInlineEntry(key, value);
+  }
+
+  /** As {@link #addEntry}, for a caller that has parsed the row. */
+  void addRow(Slice key, Slice delta, RowStatistics.Builder rowStatistics) {
+    if (hasStatistics) {
+      blockStatistics.addAll(rowStatistics);
+    }
+    addInlineEntry(key, delta);
+  }
+
+  private void addInlineEntry(Slice key, Slice value) {
     appendEntry(key, value);
     int factor = blockCompressor.hasTemplate() ? TEMPLATE_BLOCK_FACTOR : 1;
     if (isBlockFull(dataBlock.getLength() / factor, MIN_KEYS_PER_DATA_BLOCK)) {

@@ -3,6 +3,7 @@ package io.regionstore.storage.file;
 import static java.util.Objects.requireNonNull;
 
 import io.regionstore.protocol.FileReference;
+import io.regionstore.runtime.compression.RecordCompressor;
 import io.regionstore.storage.row.Canonicalizer;
 import io.regionstore.storage.row.DeduplicationKeys;
 import io.regionstore.storage.row.Slice;
@@ -41,7 +42,11 @@ public final class StoreFileWriter {
 
   /** Writes at the end of {@code buffer}. Stored offsets count from the physical file's start. */
   public StoreFileWriter(
-      FileBuffer buffer, int blockBytes, int seriesPrefixLength, FileFormat format) {
+      FileBuffer buffer,
+      int blockBytes,
+      int seriesPrefixLength,
+      FileFormat format,
+      RecordCompressor rowCompressor) {
     this.format = format;
     this.buffer = buffer;
     this.startOffset = buffer.getFileSizeBytes();
@@ -56,9 +61,16 @@ public final class StoreFileWriter {
             seriesPrefixLength > 0
                 ? List.of(keyFilter, new BloomFilter.Builder(seriesPrefixLength))
                 : List.of(keyFilter),
-            format);
+            rowCompressor,
+            format.hasStatistics());
     columnarRows = format == FileFormat.COLUMNAR ? new ColumnarWriter(rows, blockBytes) : null;
-    deduplicationRecords = new SectionWriter(buffer, blockBytes, List.of(), FileFormat.BASE);
+    deduplicationRecords =
+        new SectionWriter(
+            buffer,
+            blockBytes,
+            List.of(),
+            FileFormat.BASE.createCompressor(),
+            /* hasStatistics= */ false);
   }
 
   public void addRow(Slice key, Slice delta) {
@@ -67,14 +79,14 @@ public final class StoreFileWriter {
     } else {
       seriesIndex.addShortKey();
     }
-    statistics.addRow(key, delta);
+    RowStatistics.Builder rowStatistics = statistics.addRow(key, delta);
     if (rows.isExternal(delta)) {
       flushColumnarRows();
       rows.addExternalEntry(key, delta, /* isRow= */ true);
     } else if (columnarRows != null) {
       columnarRows.addRow(key, delta);
     } else {
-      rows.addEntry(key, delta);
+      rows.addRow(key, delta, rowStatistics);
     }
   }
 

@@ -159,6 +159,9 @@ public final class FlushJob {
   }
 
   private CompletableFuture<List<JobOutput>> writePackedFile(List<MergeJob> merges) {
+    for (int index = 1; index < merges.size(); index++) {
+      merges.get(index).shareCompressor(merges.get(index - 1));
+    }
     var file = new PhysicalFile(resources);
     var outputs = new ArrayList<JobOutput>();
     CompletableFuture<Void> writing = Futures.completedVoid();

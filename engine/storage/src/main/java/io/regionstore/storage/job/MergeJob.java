@@ -8,6 +8,7 @@ import io.regionstore.protocol.PackedMutations;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Throttle;
+import io.regionstore.runtime.compression.RecordCompressor;
 import io.regionstore.storage.FileAccess;
 import io.regionstore.storage.SharedMemoryBudget;
 import io.regionstore.storage.cache.BlockCache;
@@ -121,6 +122,7 @@ public final class MergeJob {
   private final Resources resources;
   private final Input input;
   private final MergingCursor rows;
+  private RecordCompressor rowCompressor;
   private final DeltaMerger merger = new DeltaMerger();
   private ByteWriter deltaBuffer = new ByteWriter(0);
   private final Slice value = new Slice();
@@ -143,6 +145,7 @@ public final class MergeJob {
   public MergeJob(Resources resources, Input input, long discardedOperationTimeNanos) {
     this.resources = resources;
     this.input = input;
+    this.rowCompressor = resources.format().createCompressor();
     this.maxInlineBytes = ExternalValue.getMaxInlineBytes(resources.blockBytes());
     this.rows = new MergingCursor(input.rows(), /* isReverse= */ false);
     this.discardedOperationTimeNanos = discardedOperationTimeNanos;
@@ -162,6 +165,17 @@ public final class MergeJob {
                 createdFiles.forEach(PhysicalFile::abandon);
               }
             });
+  }
+
+  /** Continues with what {@code previous}, which ends before this job starts, learns of a table. */
+  void shareCompressor(MergeJob previous) {
+    if (getTableId() == previous.getTableId()) {
+      rowCompressor = previous.rowCompressor;
+    }
+  }
+
+  private long getTableId() {
+    return input.filter().retention().schema().getTableId();
   }
 
   /** Adds at most one store file to {@code file}. The caller finishes it and sets the file id. */
@@ -230,7 +244,8 @@ public final class MergeJob {
               file.getBuffer(),
               resources.blockBytes(),
               input.filter().retention().schema().getSeriesPrefixLength(),
-              resources.format());
+              resources.format(),
+              rowCompressor);
       this.bounds = bounds;
       this.isPacked = isPacked;
     }
