@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -16,11 +17,25 @@ import java.util.concurrent.locks.LockSupport;
  * collector's pauses. The total stays 0 without Linux's scheduler statistics.
  */
 final class ExternalPauseMeter {
-  /** A pause is underestimated by up to this much. */
+  /** A pause that follows another is underestimated by up to this much. */
   static final Duration SAMPLE_INTERVAL = Duration.ofMillis(20);
+
+  /**
+   * Without a recent pause, the interval is random up to this, so that it resonates with no
+   * periodic pause. Each wake-up costs a lightly loaded server as much as a tenth of a row.
+   */
+  private static final Duration MAX_IDLE_INTERVAL = Duration.ofMillis(200);
+
+  private static final Duration RECENT_PAUSE_AGE = Duration.ofSeconds(30);
 
   /** The threads of a loaded process need time to reach a safepoint, which no counter includes. */
   private static final Duration MIN_PAUSE = Duration.ofMillis(45);
+
+  /**
+   * A reading of the load delay costs three times a wake-up, so it follows only a long sample, and
+   * every this many others. Their load delays then count against a pause too.
+   */
+  private static final int SAMPLES_PER_READING = 10;
 
   /** Its second field is the thread's time on a run queue, in nanoseconds. */
   private static final Path SCHEDULER_STATISTICS_PATH = Path.of("/proc/thread-self/schedstat");
@@ -76,11 +91,24 @@ final class ExternalPauseMeter {
         ManagementFactory.getGarbageCollectorMXBeans().stream()
             .filter(collector -> !collector.getName().endsWith("Cycles"))
             .toList();
-    while (!Thread.currentThread().isInterrupted()) {
+    long recentPauseEndNanos = System.nanoTime();
+    for (long sampleIndex = 0; !Thread.currentThread().isInterrupted(); sampleIndex++) {
       // Two readings of the load delay enclose the measured time, so they cover each preemption.
       long startNanos = System.nanoTime();
-      LockSupport.parkNanos(SAMPLE_INTERVAL.toNanos());
-      recordSample(System.nanoTime() - startNanos, readLoadDelayNanos(collectors));
+      long intervalNanos =
+          startNanos - recentPauseEndNanos < 0
+              ? SAMPLE_INTERVAL.toNanos()
+              : ThreadLocalRandom.current()
+                  .nextLong(SAMPLE_INTERVAL.toNanos(), MAX_IDLE_INTERVAL.toNanos());
+      LockSupport.parkNanos(intervalNanos);
+      long delayNanos = System.nanoTime() - startNanos - intervalNanos;
+      if (sampleIndex % SAMPLES_PER_READING == 0 || delayNanos >= MIN_PAUSE.toNanos()) {
+        long previousPauseNanos = pauseNanos;
+        recordSample(SAMPLE_INTERVAL.toNanos() + delayNanos, readLoadDelayNanos(collectors));
+        if (pauseNanos > previousPauseNanos) {
+          recentPauseEndNanos = System.nanoTime() + RECENT_PAUSE_AGE.toNanos();
+        }
+      }
     }
   }
 

@@ -52,6 +52,11 @@ public record AppendRequest(
         }
       };
 
+  /** Returns the same append for another replica. */
+  public AppendRequest withIncarnation(long newIncarnation) {
+    return new AppendRequest(fileId, newIncarnation, offset, bytes, checksum);
+  }
+
   /** Returns the bytes in a buffer that the caller must release. */
   public ByteBuf retainBytes() {
     return bytes.readableBytes() < MIN_SHARED_BYTES ? Unpooled.copiedBuffer(bytes) : bytes.retain();

@@ -20,6 +20,7 @@ import io.regionstore.fileservice.wire.WriterRequest;
 import io.regionstore.rpc.Codec;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.TrafficClass;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -30,6 +31,9 @@ public final class FileMethods {
 
   /** The most copies of one category that a master runs at once. Timeouts allow for that many. */
   public static final int MAX_CONCURRENT_COPIES = 384;
+
+  /** The timeout of the calls that write a log segment. */
+  public static final Duration LOG_CALL_TIMEOUT = Duration.ofSeconds(5);
 
   static final Codec<byte[]> BYTES_CODEC =
       new Codec<>() {
@@ -101,6 +105,11 @@ public final class FileMethods {
   public static final WriterMethods STORE_FILE_WRITER =
       defineWriterMethods(370, "StoreFile", TrafficClass.BULK);
 
+  /** Appends to a log segment and to its forwarding peers, and responds once two have synced. */
+  public static final RpcMethod<AppendRequest, ReplicaProgress> FORWARD_APPEND =
+      new RpcMethod<>(
+          364, "ForwardAppend", TrafficClass.DATA, AppendRequest.CODEC, ReplicaProgress.CODEC);
+
   /** The calls of a writer. They share a traffic class, so that they arrive in order. */
   public record WriterMethods(
       RpcMethod<CreateRequest, NoContent> create,
@@ -118,6 +127,7 @@ public final class FileMethods {
     var methods =
         new ArrayList<RpcMethod<?, ?>>(
             List.of(
+                FORWARD_APPEND,
                 FENCE,
                 COPY,
                 BUILD,

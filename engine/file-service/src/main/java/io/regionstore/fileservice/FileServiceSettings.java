@@ -68,6 +68,16 @@ public final class FileServiceSettings {
           "file-service.min-replica-rate",
           "4MiB",
           "A server's flushes and compactions wait for a file server that takes this many bytes a second from them. They leave a slower one's replicas to repair.");
+
+  /** Off because a few busy logs batch their own appends. See journal/forwarded-appends.md. */
+  public static final Setting<Boolean> APPEND_FORWARDING =
+      Setting.ofBoolean(
+          "file-service.append-forwarding",
+          "false",
+          "Sends a log's small appends only to the file server on the writer's host, which batches and forwards them."
+              + " With many lightly loaded servers on a host, that saves CPU time, and adds about 3 ms to a write."
+              + " `cluster start` and `deploy/start-host` enable it for lean servers.");
+
   public static final Setting<Duration> REPAIR_DELAY =
       Setting.ofDuration(
           "file-service.repair-delay",
@@ -107,6 +117,7 @@ public final class FileServiceSettings {
           SCRUB_RATE,
           SCRUB_PERIOD,
           MIN_REPLICA_RATE,
+          APPEND_FORWARDING,
           REPAIR_DELAY,
           REBALANCE_INTERVAL,
           ERASURE_CODING_AGE,

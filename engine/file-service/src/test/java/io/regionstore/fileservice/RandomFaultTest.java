@@ -23,6 +23,8 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Races log writers against two recoverers and two repairers under seeded faults. Set the system
@@ -33,12 +35,13 @@ class RandomFaultTest {
   private static final int ROUND_COUNT = 3;
   private static final int WRITER_COUNT = 3;
 
-  @Test
-  void keepsEveryAcknowledgedAppend() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsEveryAcknowledgedAppend(boolean isForwarded) {
     long acknowledgedBytes = 0;
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       try {
-        acknowledgedBytes += new Scenario(seed).run();
+        acknowledgedBytes += new Scenario(seed, isForwarded).run();
       } catch (RuntimeException | AssertionError failure) {
         throw new AssertionError("seed=" + seed, failure);
       }
@@ -48,8 +51,8 @@ class RandomFaultTest {
 
   @Test
   void replaysExactlyFromSeed() {
-    var first = new Scenario(1);
-    var second = new Scenario(1);
+    var first = new Scenario(1, /* isForwarded= */ true);
+    var second = new Scenario(1, /* isForwarded= */ true);
     first.run();
     second.run();
 
@@ -62,8 +65,10 @@ class RandomFaultTest {
     private final RandomGenerator random;
     private final List<Segment> segments = new ArrayList<>();
     private final FileRepairer repairer;
+    private final boolean isForwarded;
 
-    Scenario(long seed) {
+    Scenario(long seed, boolean isForwarded) {
+      this.isForwarded = isForwarded;
       cluster =
           new SimulatedFileCluster(
               seed,
@@ -87,7 +92,8 @@ class RandomFaultTest {
 
     /** A round harms at most one disk, and ends when repair has restored all replicas. */
     private void runRound() {
-      Client owner = cluster.startClient();
+      Client owner =
+          isForwarded ? cluster.startForwardingClient(chooseNode()) : cluster.startClient();
       List<Client> recoverers = List.of(cluster.startClient(), cluster.startClient());
       Node harmedNode = chooseNode();
       SimulatedDisk.Snapshot oldDisk = harmedNode.disk.takeSnapshot();
@@ -143,6 +149,9 @@ class RandomFaultTest {
       Node node = chooseNode();
       Address client =
           (random.nextBoolean() ? owner : recoverers.get(random.nextInt(2))).process().getAddress();
+      if (isForwarded && random.nextBoolean()) {
+        client = chooseNode().address; // A forwarder calls its peers.
+      }
       SimulatedNetwork network = simulation.getNetwork();
       switch (random.nextInt(13)) {
         case 0 -> node.process.kill();

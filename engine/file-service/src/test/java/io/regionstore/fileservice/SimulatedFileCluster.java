@@ -220,8 +220,19 @@ public final class SimulatedFileCluster {
   }
 
   public Client startClient(String host) {
+    return startClient(new Address(host, 2), clientSettings);
+  }
+
+  /** Returns a client on the host of {@code forwarder}, which forwards its log appends. */
+  public Client startForwardingClient(Node forwarder) {
+    return startClient(
+        new Address(forwarder.address.host(), 100 + clientCount),
+        clientSettings.withValue(FileServiceSettings.APPEND_FORWARDING, "true"));
+  }
+
+  private Client startClient(Address address, Settings settings) {
     String name = "client-" + clientCount++;
-    SimulatedProcess process = simulation.startProcess(name, new Address(host, 2), clientSettings);
+    SimulatedProcess process = simulation.startProcess(name, address, settings);
     var client = new Client(process, new FileServiceClient(process.getContext()));
     simulation.runFor(Duration.ofMillis(50));
     return client;

@@ -2,6 +2,7 @@ package io.regionstore.launcher;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
+import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.region.core.RegionSettings;
 import io.regionstore.regionserver.ShardSettings;
 import io.regionstore.runtime.Settings;
@@ -24,8 +25,8 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
   private static final int MEMORY_DIVISOR = 5;
 
   /**
-   * Above this density, region servers are lean: they skip the warm-up and the optimizing compiler,
-   * which cost three quarters of the CPU time of a start. See journal/dense-machines.md.
+   * Above this density, region servers are lean: they skip the warm-up, compile later, and leave
+   * the batching of their appends to a file server. See journal/forwarded-appends.md.
    */
   private static final int MAX_FULL_SERVERS_PER_CPU = 2;
 
@@ -57,7 +58,10 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
         new Settings(Map.of())
             .withValue(ServerSettings.BACKGROUND_THREADS, Integer.toString(backgroundThreadCount));
     if (isLean(role)) {
-      settings = settings.withValue(ServerSettings.WARMUP_ENABLED, "false");
+      settings =
+          settings
+              .withValue(ServerSettings.WARMUP_ENABLED, "false")
+              .withValue(FileServiceSettings.APPEND_FORWARDING, "true");
     }
     if (role == Role.REGION_SERVER && regionServerCount > cpuCount) {
       settings = settings.withValue(ServerSettings.REQUEST_WARMUP_ENABLED, "false");
@@ -111,6 +115,9 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
           case MASTER, FILE_SERVER, COORDINATOR -> 2;
         };
     options.add("-XX:ActiveProcessorCount=" + Math.min(cpuCount, maxCpuCount));
+    if (role == Role.FILE_SERVER || role == Role.REGION_SERVER) {
+      options.addAll(JvmOptionFile.THREAD_PRIORITY.readOptions());
+    }
     options.addAll(
         switch (role) {
           case REGION_SERVER ->
@@ -128,9 +135,6 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
           case COORDINATOR ->
               List.of("-XX:+UseSerialGC", "-Xms48m", "-Xmn16m", "-XX:TieredStopAtLevel=1");
         });
-    if (role == Role.FILE_SERVER || role == Role.REGION_SERVER) {
-      options.addAll(JvmOptionFile.THREAD_PRIORITY.readOptions());
-    }
     if (settings.get(ServerSettings.EVENT_LOOP_CPU).isPresent()) {
       // At the nice value 12, background threads take an eighth of a pinned loop's CPU.
       options.add("-XX:JavaPriority1_To_OSPriority=19");

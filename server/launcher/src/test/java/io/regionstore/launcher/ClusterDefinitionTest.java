@@ -3,6 +3,7 @@ package io.regionstore.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.runtime.Settings;
 import io.regionstore.storage.StorageSettings;
 import java.io.IOException;
@@ -125,7 +126,8 @@ class ClusterDefinitionTest {
       List<String> options = plan.getJvmOptions(Role.REGION_SERVER, settings);
 
       assertThat(settings.get(ServerSettings.WARMUP_ENABLED)).isEqualTo(serverCount == 16);
-      assertThat(options.contains("-XX:TieredStopAtLevel=1")).isEqualTo(serverCount == 17);
+      assertThat(options.contains("-XX:+UseSerialGC")).isEqualTo(serverCount == 17);
+      assertThat(settings.get(FileServiceSettings.APPEND_FORWARDING)).isEqualTo(serverCount == 17);
     }
   }
 

@@ -13,7 +13,9 @@ import java.util.stream.Collectors;
 /** Estimates how many bytes of spill files fit in the cluster. */
 final class ClusterSpace {
   /** Each write request asks, and an estimate visits every file server. */
-  private static final Duration MAX_ESTIMATE_AGE = Duration.ofMillis(20);
+  private static final Duration ESTIMATE_AGE_PER_GIB = Duration.ofMillis(20);
+
+  private static final int MAX_COUNTED_GIB = 25;
 
   private final EventLoop loop;
   private final ServerDirectory directory;
@@ -29,7 +31,11 @@ final class ClusterSpace {
   long getSpillCapacityBytes() {
     if (loop.getMonotonicNanos() - expiryNanos >= 0) {
       estimatedBytes = estimateCapacityBytes();
-      expiryNanos = loop.getMonotonicNanos() + MAX_ESTIMATE_AGE.toNanos();
+      int countedGib =
+          estimatedBytes == Long.MAX_VALUE
+              ? 1
+              : Math.clamp(estimatedBytes >> 30, 1, MAX_COUNTED_GIB);
+      expiryNanos = loop.getMonotonicNanos() + countedGib * ESTIMATE_AGE_PER_GIB.toNanos();
     }
     return estimatedBytes;
   }

@@ -11,6 +11,7 @@ import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.fileservice.FileWriter;
 import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.fileservice.wire.CreateRequest;
+import io.regionstore.fileservice.wire.ForwardingPeer;
 import io.regionstore.fileservice.wire.NoContent;
 import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.fileservice.wire.WriterRequest;
@@ -48,7 +49,6 @@ final class ReplicatedFileWriter implements FileWriter {
   /** A move waits for a flush of its regions, at times offline, so a small file is never paced. */
   private static final int MAX_UNPACED_FILE_BYTES = 1 << 20;
 
-  private static final Duration LOG_CALL_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration STORE_FILE_CALL_TIMEOUT = Duration.ofSeconds(20);
 
   /** The owner of a writer. */
@@ -86,6 +86,9 @@ final class ReplicatedFileWriter implements FileWriter {
   private final Listener listener;
   private final WriterMethods methods;
   private final BarrierSender barrierSender;
+
+  /** Null unless forwarding is enabled for a log segment whose first of three replicas is local. */
+  private final @Nullable ForwardedAppends forwardedAppends;
 
   /** The replicas that have failed no call. */
   private final List<ReplicaStream> replicas = new ArrayList<>();
@@ -129,8 +132,15 @@ final class ReplicatedFileWriter implements FileWriter {
               loop,
               directory.getServer(server.getServerName()),
               server.getIncarnation(),
-              isLog ? LOG_CALL_TIMEOUT : STORE_FILE_CALL_TIMEOUT));
+              isLog ? FileMethods.LOG_CALL_TIMEOUT : STORE_FILE_CALL_TIMEOUT));
     }
+    this.forwardedAppends =
+        isLog
+                && directory.isForwardingEnabled()
+                && servers.size() == FileRecords.REPLICA_COUNT
+                && directory.isLocal(servers.getFirst())
+            ? new ForwardedAppends(loop, replicas, this::sendDirectly, this::advanceDurableLength)
+            : null;
   }
 
   /** Creates the replicas on {@code servers}, which the constructor was given. */
@@ -139,7 +149,7 @@ final class ReplicatedFileWriter implements FileWriter {
     Iterator<ServerStatus> statuses = servers.iterator();
     var calls = new ArrayList<CompletableFuture<NoContent>>();
     for (ReplicaStream replica : List.copyOf(replicas)) {
-      CreateRequest request =
+      CreateRequest.Builder request =
           CreateRequest.newBuilder()
               .setFileId(fileId)
               .setIncarnation(replica.getIncarnation())
@@ -147,12 +157,23 @@ final class ReplicatedFileWriter implements FileWriter {
               .setIsLogSegment(kind == FileKind.LOG_SEGMENT)
               .setExpectedLength(expectedLength)
               .setIsMetadata(isMetadata)
-              .setIsSpill(isSpill)
-              .build();
-      calls.add(callReplica(replica, methods.create(), request));
+              .setIsSpill(isSpill);
+      if (forwardedAppends != null && calls.isEmpty()) {
+        servers.stream().skip(1).map(this::describePeer).forEach(request::addForwardingPeers);
+      }
+      calls.add(callReplica(replica, methods.create(), request.build()));
     }
     return Quorum.awaitQuorum(calls, FileRecords.WRITE_QUORUM, methods.create().name())
         .exceptionallyCompose(this::failWithCloseReason);
+  }
+
+  private ForwardingPeer describePeer(ServerStatus server) {
+    return ForwardingPeer.newBuilder()
+        .setAddress(
+            directory.getServer(server.getServerName()).getAddress().orElseThrow().toString())
+        .setMountId(server.getMountId())
+        .setIncarnation(server.getIncarnation())
+        .build();
   }
 
   @Override
@@ -181,6 +202,9 @@ final class ReplicatedFileWriter implements FileWriter {
   public CompletableFuture<Void> confirmNotFenced() {
     if (!isOpen()) {
       return rejectCall();
+    }
+    if (forwardedAppends != null) {
+      forwardedAppends.resendOverdueAppends();
     }
     dropLaggingReplica();
     return barrierSender
@@ -324,6 +348,8 @@ final class ReplicatedFileWriter implements FileWriter {
     }
     closeReason = new StoreException(code, message);
     unsentChunks.releaseChunks();
+    // The finish call would overtake a forwarded append.
+    stopForwarding();
     for (ReplicaStream replica : replicas) {
       // A replica that misses this call is scanned after its server's next start.
       Futures.handleOutcome(
@@ -403,23 +429,39 @@ final class ReplicatedFileWriter implements FileWriter {
   }
 
   private void sendChunk(ByteBuf bytes) {
-    long offset = sentLength;
-    long endOffset = offset + bytes.readableBytes();
-    int checksum = AppendRequest.computeChecksum(bytes);
-    sentLength = endOffset;
+    var request =
+        new AppendRequest(
+            fileId, /* incarnation= */ 0, sentLength, bytes, AppendRequest.computeChecksum(bytes));
+    sentLength += bytes.readableBytes();
+    if (forwardedAppends != null) {
+      forwardedAppends.sendAppend(request);
+    } else {
+      sendDirectly(request);
+    }
     for (ReplicaStream replica : List.copyOf(replicas)) {
-      var request = new AppendRequest(fileId, replica.getIncarnation(), offset, bytes, checksum);
-      CompletableFuture<NoContent> call = replica.call(methods.append(), request);
-      replica.getServer().reportAppend((int) (endOffset - offset));
+      replica.getServer().reportAppend(bytes.readableBytes());
+    }
+  }
+
+  /** Sends {@code request} to each replica that has not acknowledged it. */
+  private void sendDirectly(AppendRequest request) {
+    int length = request.bytes().readableBytes();
+    long endOffset = request.offset() + length;
+    for (ReplicaStream replica : List.copyOf(replicas)) {
+      if (replica.getDurableLength() >= endOffset) {
+        continue;
+      }
+      CompletableFuture<NoContent> call =
+          replica.call(methods.append(), request.withIncarnation(replica.getIncarnation()));
       if (kind == FileKind.STORE_FILE) {
-        replica.getServer().getStoreFilePacer().trackAppend((int) (endOffset - offset), call);
+        replica.getServer().getStoreFilePacer().trackAppend(length, call);
       }
       Futures.handleOutcome(
           call,
           (response, failure) -> {
             if (failure != null) {
               dropReplica(replica, failure);
-            } else if (closeReason == null) {
+            } else {
               replica.acknowledgeThrough(endOffset);
               advanceDurableLength();
             }
@@ -434,7 +476,7 @@ final class ReplicatedFileWriter implements FileWriter {
       secondLongest = Math.max(secondLongest, Math.min(longest, replica.getDurableLength()));
       longest = Math.max(longest, replica.getDurableLength());
     }
-    if (secondLongest > durableLength) {
+    if (secondLongest > durableLength && closeReason == null) {
       if (durableLength == 0) {
         listener.onFirstBytesDurable(secondLongest);
       }
@@ -498,6 +540,13 @@ final class ReplicatedFileWriter implements FileWriter {
             ErrorCode.OUTCOME_UNKNOWN,
             "fileId=%d has fewer than two replicas left: %s".formatted(fileId, replicaFailures));
       }
+      stopForwarding();
+    }
+  }
+
+  private void stopForwarding() {
+    if (forwardedAppends != null) {
+      forwardedAppends.stopForwarding();
     }
   }
 

@@ -6,6 +6,7 @@ import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.FileService;
 import io.regionstore.fileservice.FileService.FileKind;
+import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.catalog.Catalog;
 import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.fileservice.catalog.ShardLayouts;
@@ -56,6 +57,7 @@ public final class ServerDirectory {
 
   private final ProcessContext context;
   private final Catalog catalog;
+  private final boolean isForwardingEnabled;
   private final ReplicaPlacement logPlacement;
   private final ReplicaPlacement storeFilePlacement;
   private final Map<String, RemoteServer> serversByName = new TreeMap<>();
@@ -70,7 +72,11 @@ public final class ServerDirectory {
     this.context = context;
     this.catalog = catalog;
     RandomGenerator random = context.environment().getRandom();
-    this.logPlacement = new ReplicaPlacement(FileKind.LOG_SEGMENT, random);
+    this.isForwardingEnabled = context.settings().get(FileServiceSettings.APPEND_FORWARDING);
+    this.logPlacement =
+        isForwardingEnabled
+            ? ReplicaPlacement.createForForwardedLogs(random)
+            : new ReplicaPlacement(FileKind.LOG_SEGMENT, random);
     this.storeFilePlacement = new ReplicaPlacement(FileKind.STORE_FILE, random);
   }
 
@@ -194,6 +200,10 @@ public final class ServerDirectory {
             FileRecords.REPLICA_COUNT,
             List.of(),
             Comparator.comparingLong(it -> -it.estimateSpareDataBytes()));
+  }
+
+  boolean isForwardingEnabled() {
+    return isForwardingEnabled;
   }
 
   boolean isLocal(ServerStatus status) {

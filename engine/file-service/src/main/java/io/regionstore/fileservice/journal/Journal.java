@@ -9,6 +9,7 @@ import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Settings;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -65,6 +66,11 @@ public final class Journal {
   /** Completes once {@code bytes}, which must not be empty, are durable and in the index. */
   public CompletableFuture<Void> append(long fileId, long offset, ByteBuffer bytes) {
     return writer.submitAppend(new JournalPages.Append(fileId, offset, bytes));
+  }
+
+  /** For the next {@code duration}, starts commits at least {@code interval} apart. */
+  public void paceCommits(Duration interval, Duration duration) {
+    writer.paceCommits(interval, duration);
   }
 
   /**

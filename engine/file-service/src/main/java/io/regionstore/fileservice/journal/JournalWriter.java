@@ -7,6 +7,7 @@ import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -49,6 +50,15 @@ final class JournalWriter {
   /** Whether a disk task runs, or waits for its file. */
   private boolean isRunning;
 
+  /** Whether {@link #startCommits} is scheduled for the end of the commit interval. */
+  private boolean isStartScheduled;
+
+  private long commitIntervalNanos;
+  private long lastStartNanos;
+
+  /** The disk task reads it, and makes only one commit until then. */
+  private volatile long pacingEndNanos;
+
   JournalWriter(
       Environment environment,
       DiskScheduler scheduler,
@@ -62,6 +72,8 @@ final class JournalWriter {
     this.index = index;
     this.filePageCount = fileBytes / Page.BYTES;
     this.lastManifest = lastManifest;
+    lastStartNanos = environment.getEventLoop().getMonotonicNanos();
+    pacingEndNanos = lastStartNanos;
   }
 
   /** Completes once {@code append} is durable. Its bytes are in use until the result completes. */
@@ -70,6 +82,11 @@ final class JournalWriter {
     queue.add(request);
     startIfIdle();
     return request.result();
+  }
+
+  void paceCommits(Duration interval, Duration duration) {
+    commitIntervalNanos = interval.toNanos();
+    pacingEndNanos = environment.getEventLoop().getMonotonicNanos() + duration.toNanos();
   }
 
   /** Returns the manifest of the last commit that is known to be synced. */
@@ -93,10 +110,30 @@ final class JournalWriter {
   }
 
   private void startIfIdle() {
-    if (isRunning || queue.isEmpty()) {
+    if (isRunning || isStartScheduled || queue.isEmpty()) {
       return;
     }
+    if (!isPaced()) {
+      startCommits();
+      return;
+    }
+    // Even without a delay, this waits for the other appends that have arrived.
+    EventLoop loop = environment.getEventLoop();
+    isStartScheduled = true;
+    loop.schedule(
+        Duration.ofNanos(
+            Math.max(0, lastStartNanos + commitIntervalNanos - loop.getMonotonicNanos())),
+        this::startCommits);
+  }
+
+  private boolean isPaced() {
+    return environment.getEventLoop().getMonotonicNanos() - pacingEndNanos < 0;
+  }
+
+  private void startCommits() {
+    isStartScheduled = false;
     isRunning = true;
+    lastStartNanos = environment.getEventLoop().getMonotonicNanos();
     if (activeFile != null) {
       startTask(activeFile);
       return;
@@ -129,7 +166,7 @@ final class JournalWriter {
       try {
         JournalManifest manifest =
             file.writeCommit(previous, batch.stream().map(Request::append).toList());
-        boolean isLast = queue.isEmpty() || manifest.endPageIndex() >= filePageCount;
+        boolean isLast = queue.isEmpty() || isPaced() || manifest.endPageIndex() >= filePageCount;
         loop.execute(() -> completeCommit(file, manifest, batch, isLast));
         previous = isLast ? null : manifest;
       } catch (IOException | RuntimeException exception) {

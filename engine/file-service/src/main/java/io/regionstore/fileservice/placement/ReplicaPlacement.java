@@ -24,13 +24,29 @@ public final class ReplicaPlacement {
   /** A local server with a lower weight is not preferred. */
   private static final double MIN_LOCAL_WEIGHT = 0.5;
 
+  /**
+   * Fewer sets give a forwarder larger batches. Two keep a log's spares on other peers at times.
+   */
+  private static final int FORWARDED_SET_COUNT = 2;
+
   private final FileKind kind;
+  private final boolean isForwarded;
   private final RandomGenerator random;
   private Copysets copysets = new Copysets(Map.of());
 
   public ReplicaPlacement(FileKind kind, RandomGenerator random) {
+    this(kind, random, /* isForwarded= */ false);
+  }
+
+  private ReplicaPlacement(FileKind kind, RandomGenerator random, boolean isForwarded) {
     this.kind = kind;
     this.random = random;
+    this.isForwarded = isForwarded;
+  }
+
+  /** Returns a placement in which all log segments with the same first server share few peers. */
+  public static ReplicaPlacement createForForwardedLogs(RandomGenerator random) {
+    return new ReplicaPlacement(FileKind.LOG_SEGMENT, random, /* isForwarded= */ true);
   }
 
   /** Returns the copysets of {@code servers}, which are computed again only after a change. */
@@ -62,7 +78,7 @@ public final class ReplicaPlacement {
         servers.stream().collect(Collectors.toMap(ServerStatus::getServerName, server -> server));
     List<String> names =
         drawWeighted(
-            getCopysets(servers).getSets(firstName),
+            listCandidateSets(servers, firstName),
             set ->
                 set.stream()
                     .map(name -> requireNonNull(serversByName.get(name)))
@@ -72,6 +88,17 @@ public final class ReplicaPlacement {
         .sorted(Comparator.comparing(name -> !name.equals(firstName)))
         .map(name -> requireNonNull(serversByName.get(name)))
         .toList();
+  }
+
+  private List<List<String>> listCandidateSets(List<ServerStatus> servers, String firstName) {
+    List<List<String>> sets = getCopysets(servers).getSets(firstName);
+    // Each ring has one set that starts at a server, so these load all peers equally.
+    return isForwarded
+        ? sets.stream()
+            .filter(set -> set.getFirst().equals(firstName))
+            .limit(FORWARDED_SET_COUNT)
+            .toList()
+        : sets;
   }
 
   private ToDoubleFunction<ServerStatus> createWeigher(List<ServerStatus> servers) {

@@ -169,6 +169,7 @@ public final class FileServer implements Service {
             registration,
             store,
             diskMonitor,
+            new BatchingMode(context.environment().getEventLoop(), journal),
             () -> requestDiskEpoch(journal),
             () -> !hasInvalidCertificate());
     stopActions.add(service::stop);

@@ -37,6 +37,8 @@ abstract sealed class Replica permits FileReplica, JournalReplica {
   private State state;
   private SpaceClass spaceClass = SpaceClass.STORE_FILE;
 
+  private @Nullable AppendForwarder forwarder;
+
   /** The offset of the writer's next append. */
   private long acceptedLength;
 
@@ -91,6 +93,18 @@ abstract sealed class Replica permits FileReplica, JournalReplica {
     this.spaceClass = spaceClass;
   }
 
+  final void setForwarder(AppendForwarder forwarder) {
+    this.forwarder = forwarder;
+  }
+
+  final AppendForwarder getForwarder() {
+    if (forwarder == null) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT, "fileId=%d has no forwarding peers".formatted(fileId));
+    }
+    return forwarder;
+  }
+
   /** Throws unless the writer may be acknowledged. */
   final void checkWritable() {
     switch (state) {
@@ -103,9 +117,18 @@ abstract sealed class Replica permits FileReplica, JournalReplica {
     }
   }
 
-  /** Completes once {@code bytes} are durable. They are in use until the result completes. */
+  /**
+   * Completes once {@code bytes} are durable. They are in use until the result completes. A log's
+   * append may arrive twice: forwarded, and from the writer, who never changes an offset's byte.
+   */
   final CompletableFuture<Void> append(long offset, ByteBuffer bytes) {
     checkWritable();
+    if (isLogSegment
+        && offset >= 0
+        && offset < acceptedLength
+        && bytes.remaining() <= acceptedLength - offset) {
+      return commitAppend(acceptedLength, ByteBuffer.allocate(0));
+    }
     if (offset != acceptedLength) {
       throw createOffsetMismatch(offset, acceptedLength);
     }

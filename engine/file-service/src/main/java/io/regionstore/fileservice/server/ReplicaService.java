@@ -10,6 +10,7 @@ import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.FileMethods.WriterMethods;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.RangeRequest;
+import io.regionstore.fileservice.ReplicaProgress;
 import io.regionstore.fileservice.catalog.Catalog;
 import io.regionstore.fileservice.disk.BadSectors;
 import io.regionstore.fileservice.disk.DiskScheduler.Priority;
@@ -59,6 +60,7 @@ final class ReplicaService {
   private final Registration registration;
   private final ReplicaStore store;
   private final DiskMonitor diskMonitor;
+  private final BatchingMode batchingMode;
   private final ReplicaCopier copier;
   private final Runnable segmentCreationListener;
   private final BooleanSupplier hasValidCertificate;
@@ -75,6 +77,7 @@ final class ReplicaService {
       Registration registration,
       ReplicaStore store,
       DiskMonitor diskMonitor,
+      BatchingMode batchingMode,
       Runnable segmentCreationListener,
       BooleanSupplier hasValidCertificate) {
     this.hasValidCertificate = hasValidCertificate;
@@ -82,6 +85,7 @@ final class ReplicaService {
     this.registration = registration;
     this.store = store;
     this.diskMonitor = diskMonitor;
+    this.batchingMode = batchingMode;
     this.segmentCreationListener = segmentCreationListener;
     this.tombstones = new Tombstones(context.environment().getEventLoop());
     this.copier = new ReplicaCopier(context, catalog, store);
@@ -97,6 +101,7 @@ final class ReplicaService {
       serveCommand(methods.barrier(), this::confirmNotFenced);
       serveCommand(methods.finish(), this::finishReplica);
     }
+    serve(FileMethods.FORWARD_APPEND, this::appendAndForward);
     serve(FileMethods.PROBE, request -> completedFuture(createStatus()));
     serve(FileMethods.FENCE, this::fenceReplica);
     serve(FileMethods.LIST_REPLICAS, this::listReplicas);
@@ -138,6 +143,11 @@ final class ReplicaService {
     CompletableFuture<Void> creation =
         store.createForWriter(fileId, request.getIsLogSegment(), request.getExpectedLength());
     store.getReplica(fileId).setSpaceClass(spaceClass);
+    if (request.getForwardingPeersCount() > 0) {
+      store
+          .getReplica(fileId)
+          .setForwarder(new AppendForwarder(context.transport(), request.getForwardingPeersList()));
+    }
     if (request.getIsLogSegment()) {
       segmentCreationListener.run();
     }
@@ -170,6 +180,13 @@ final class ReplicaService {
               queuedBytes -= length;
               bytes.release();
             });
+  }
+
+  private CompletableFuture<ReplicaProgress> appendAndForward(AppendRequest request) {
+    AppendForwarder forwarder =
+        getWriterReplica(request.fileId(), request.incarnation()).getForwarder();
+    batchingMode.recordForwardedAppend(request.fileId());
+    return forwarder.forwardAppend(request, append(request));
   }
 
   private CompletableFuture<Void> confirmNotFenced(WriterRequest request) {
