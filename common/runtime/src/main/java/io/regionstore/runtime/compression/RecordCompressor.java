@@ -22,6 +22,10 @@ public final class RecordCompressor implements Compressor {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecordCompressor.class);
 
   private static final int MAX_INPUT_BYTES = 2 << 20;
+
+  /** Shorter records take more time than with zstd. */
+  private static final int MIN_RECORD_BYTES = 128;
+
   private static final int MAX_SAMPLE_BYTES = 40 << 10;
   private static final int MIN_SAVING_DIVISOR = 8;
 
@@ -133,6 +137,10 @@ public final class RecordCompressor implements Compressor {
     for (long anchor : AnchorFinder.findAnchors(input.source, input.offset, sampleLength)) {
       byte[] candidate =
           TemplateLearner.learnTemplate(input.source, input.offset, sampleLength, anchor);
+      if (candidate == null
+          || new RecordTemplate(candidate, 0).referenceLength < MIN_RECORD_BYTES) {
+        continue;
+      }
       int payloadLength = encodeRecords(candidate, input);
       if (payloadLength < bestLength) {
         bestTemplate = candidate;

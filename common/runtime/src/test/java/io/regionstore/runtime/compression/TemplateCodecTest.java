@@ -19,7 +19,8 @@ class TemplateCodecTest {
 
   /** See {@link #createRecord} for the placeholders. */
   private static final String PATTERN =
-      "\0\0??{'device':'%%%%%%%%%%%%%%%%%%%%','reading':#.###,'count':*,'state':'@','serial':'^^^^^^^^'}";
+      "\0\0??{'device':'%%%%%%%%%%%%%%%%%%%%','reading':#.###,'count':*,'state':'@','serial':'^^^^^^^^',"
+          + "'description':'this text is equal in every message'}";
 
   private final Random random = new Random(1);
 
@@ -62,17 +63,23 @@ class TemplateCodecTest {
     var compressor = new RecordCompressor(() -> true);
     assertThat(compressBlocks(compressor, PATTERN).subList(2, 100)).containsOnly(Codec.TEMPLATE);
     List<Codec> codecs =
-        compressBlocks(compressor, "sequence=####### of the checksum %%%%%%%%%%%%;");
+        compressBlocks(compressor, "sequence=####### of the checksum " + "%".repeat(120));
     assertThat(codecs.subList(20, 100)).containsOnly(Codec.TEMPLATE);
     assertThat(compressBlocks(compressor, "?")).containsOnly(Codec.NONE);
   }
 
   @Test
   void templateOnlyCompressorSelectsNoGeneralCodec() {
-    assertThat(compressBlocks(RecordCompressor.createTemplateOnly(), "reading of device %%%%%%%%"))
+    assertThat(compressBlocks(RecordCompressor.createTemplateOnly(), PATTERN))
         .containsOnly(Codec.NONE, Codec.TEMPLATE)
         .endsWith(Codec.TEMPLATE);
     assertThat(compressBlocks(RecordCompressor.createTemplateOnly(), "#")).containsOnly(Codec.NONE);
+  }
+
+  @Test
+  void selectsNoTemplateForShortRecords() {
+    assertThat(compressBlocks(new RecordCompressor(() -> true), "sequence number=############"))
+        .containsOnly(Codec.ZSTD);
   }
 
   @Test
