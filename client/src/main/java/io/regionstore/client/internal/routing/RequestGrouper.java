@@ -117,7 +117,8 @@ public final class RequestGrouper<O extends Operation> {
 
   private void sendOrLinger(GroupKey key, Group group) {
     boolean isWrite = group.operations.get(0).isWrite();
-    long lingerNanos = calls.getRequestLingerNanos(key.server(), isWrite);
+    // Retries are the oldest operations, and are released in groups anyway.
+    long lingerNanos = key.isRetry() ? 0 : calls.getRequestLingerNanos(key.server(), isWrite);
     if (lingerNanos > 0) {
       // A window that holds few requests could not keep their latency near its target.
       group.maxBytes =
