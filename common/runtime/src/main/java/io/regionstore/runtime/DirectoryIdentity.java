@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Map;
 
 /**
@@ -11,12 +12,10 @@ import java.util.Map;
  * names another one. Calls block, and any thread may make them.
  */
 public final class DirectoryIdentity {
-  private static final String DIRECTORY_ATTRIBUTES = "unix:dev,ino";
-
   private final Path directory;
   private final Path markerPath;
   private final String markerAttributes;
-  private final Map<String, Object> directoryValues;
+  private final Object directoryKey;
   private final Map<String, Object> markerValues;
 
   private DirectoryIdentity(Path directory, Path markerPath, String timeAttribute)
@@ -24,7 +23,7 @@ public final class DirectoryIdentity {
     this.directory = directory;
     this.markerPath = markerPath;
     this.markerAttributes = "unix:ino," + timeAttribute;
-    this.directoryValues = Files.readAttributes(directory, DIRECTORY_ATTRIBUTES);
+    this.directoryKey = readFileKey(directory);
     this.markerValues = Files.readAttributes(markerPath, markerAttributes);
   }
 
@@ -56,9 +55,14 @@ public final class DirectoryIdentity {
     }
   }
 
+  /** Returns the device and inode numbers. */
+  private static Object readFileKey(Path path) throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+  }
+
   private boolean isSameDirectory() throws IOException {
     try {
-      return Files.readAttributes(directory, DIRECTORY_ATTRIBUTES).equals(directoryValues)
+      return readFileKey(directory).equals(directoryKey)
           || Files.readAttributes(markerPath, markerAttributes).equals(markerValues);
     } catch (NoSuchFileException exception) {
       return false;

@@ -6,7 +6,7 @@ import io.regionstore.runtime.Futures;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -39,7 +39,15 @@ final class GroupCommitter {
   private static final Op EMPTY_OPERATION = Op.check("/", CoordinationStore.ANY_VERSION);
 
   private record Write(
-      Op operation, int expectedVersion, int sizeBytes, CompletableFuture<Code> result) {}
+      Op operation, int expectedVersion, int sizeBytes, CompletableFuture<Code> result) {
+    /** Returns whether both update one path at one version, so that at most one can succeed. */
+    boolean competesWith(Write other) {
+      return operation.getType() == OpCode.setData
+          && other.operation.getType() == OpCode.setData
+          && expectedVersion != CoordinationStore.ANY_VERSION
+          && expectedVersion == other.expectedVersion;
+    }
+  }
 
   private final Executor loop;
   private final Supplier<DataTree> treeSupplier;
@@ -126,18 +134,24 @@ final class GroupCommitter {
                     : committer.apply(List.of(EMPTY_OPERATION)));
     var members = new ArrayList<Write>();
     var deferredWrites = new ArrayList<Write>();
-    var writtenPaths = new HashSet<String>();
+    var membersByPath = new HashMap<String, Write>();
     int sizeBytes = 0;
     while (!waitingWrites.isEmpty()
         && (members.isEmpty()
             || sizeBytes + waitingWrites.element().sizeBytes <= MAX_GROUP_BYTES)) {
       Write write = waitingWrites.remove();
       Code predictedCode = predictCode(tree, write);
+      Write earlier = membersByPath.get(write.operation.getPath());
       if (predictedCode != Code.OK || write.operation.getType() == OpCode.check) {
         Futures.forward(successfulCommit.thenApply(_ -> predictedCode), write.result);
-      } else if (writtenPaths.add(write.operation.getPath())) {
+      } else if (earlier == null) {
+        membersByPath.put(write.operation.getPath(), write);
         members.add(write);
         sizeBytes += write.sizeBytes;
+      } else if (write.competesWith(earlier)) {
+        Futures.forward(
+            earlier.result.thenApply(code -> code == Code.OK ? Code.BADVERSION : code),
+            write.result);
       } else {
         deferredWrites.add(write);
       }

@@ -89,6 +89,23 @@ class ZooKeeperStoreTest {
   }
 
   @Test
+  void appliesOneOfConcurrentUpdatesAtOneVersion() {
+    assertResult(store -> store.create("/contended", FIRST_VALUE), true);
+
+    assertResult(
+        store ->
+            Futures.collectAll(
+                List.of(
+                    store.compareAndSet("/contended", 1, FIRST_VALUE),
+                    store.compareAndSet("/contended", 0, SECOND_VALUE),
+                    store.compareAndSet("/contended", 0, FIRST_VALUE))),
+        List.of(false, true, false));
+
+    assertResult(
+        store -> store.read("/contended"), Optional.of(new VersionedRecord(SECOND_VALUE, 1)));
+  }
+
+  @Test
   void appliesWritesBesideOneThatZooKeeperRejects() {
     assertResult(store -> store.create("/aborted/parent/child", FIRST_VALUE), true);
 

@@ -74,7 +74,10 @@ final class Followers {
     if (owner == null || state.getOwnedRegions(serverId).isEmpty()) {
       return completedFuture(List.of());
     }
-    updateRing();
+    // Each death changes the servers, so a new ring for each would take quadratic time.
+    if (!ringServers.contains(owner)) {
+      updateRing();
+    }
     return Futures.collectAll(
         ring.listSuccessors(owner, QUERIED_SERVER_COUNT).stream()
             .map(follower -> prepareFollower(follower.getServerId(), serverId))
