@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>io.regionstore</groupId>
+      <artifactId>regionstore-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.regionstore</groupId>
       <artifactId>regionstore-metadata</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -1,6 +1,9 @@
 package io.regionstore.client;
 
+import io.regionstore.protocol.ChangeCursor;
+import io.regionstore.protocol.ReplicaSource;
 import io.regionstore.rpc.RpcMethod;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * What the command line needs of a client beyond {@link RegionStoreClient}. It is no API for
@@ -17,4 +20,14 @@ public interface OperatorClient extends RegionStoreClient {
 
   /** As {@link #readFromAnyServer}, for an idempotent change. */
   <Q, R> R writeToAnyServer(RpcMethod<Q, R> method, Q request);
+
+  /** Calls an idempotent {@code method} of the active master, with retries. */
+  <Q, R> CompletableFuture<R> callMaster(RpcMethod<Q, R> method, Q request, boolean isWrite);
+
+  /**
+   * Reads one page of the change stream that feeds {@code source}'s replica. Called on the event
+   * loop. {@code isSmall} tells that the cursor was caught up a moment ago.
+   */
+  CompletableFuture<ChangeStreamPage> readSourcePage(
+      ReplicaSource source, ChangeCursor cursor, boolean isSmall);
 }

@@ -7,14 +7,20 @@ import io.regionstore.client.ChangeReader;
 import io.regionstore.client.ChangeToken;
 import io.regionstore.client.ClientOptions;
 import io.regionstore.client.FamilyDefinition;
+import io.regionstore.client.OperatorClient;
 import io.regionstore.client.RegionInfo;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.RegionStoreException;
+import io.regionstore.client.ReplicationEndpoint;
 import io.regionstore.client.Retention;
 import io.regionstore.client.ServerInfo;
 import io.regionstore.client.TableChange;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.client.UndoMode;
+import io.regionstore.launcher.Polling;
+import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.ReplicationMethods;
+import io.regionstore.protocol.ReplicationStatus;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Credential;
 import io.regionstore.runtime.ErrorCode;
@@ -30,9 +36,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +51,7 @@ public final class RegionStoreDriver implements ClusterDriver, BuildDriver {
   static final String FAMILY = "regionstore_bench";
 
   private static final int MAX_CONCURRENT_MOVES = 32;
+  private static final Duration COPY_TIMEOUT = Duration.ofMinutes(10);
 
   private final ClientOptions clientOptions;
   private final RegionStoreClient client;
@@ -188,9 +197,45 @@ public final class RegionStoreDriver implements ClusterDriver, BuildDriver {
   }
 
   @Override
-  public Runnable followChanges(String tableName, Consumer<byte[]> consumer) {
+  public Runnable followChanges(String tableName, String replicaSeeds, Consumer<byte[]> consumer) {
     admin.alterTable(tableName, List.of(new TableChange.SetChangeRetention(Duration.ofDays(1))));
-    return consumeChanges(clientOptions, tableName, consumer);
+    if (replicaSeeds.isEmpty()) {
+      return consumeChanges(clientOptions, tableName, consumer);
+    }
+    ClientOptions replicaOptions = ClientOptions.forSeeds(replicaSeeds);
+    copyTable(tableName, replicaOptions);
+    return consumeChanges(replicaOptions, tableName, consumer);
+  }
+
+  /** Creates a replica, and waits for the end of its first copy. */
+  private void copyTable(String tableName, ClientOptions replicaOptions) {
+    try (OperatorClient target =
+        OperatorClient.fromClient(RegionStoreClient.connect(replicaOptions))) {
+      long replicationId =
+          new ReplicationEndpoint(
+                  OperatorClient.fromClient(client), clientOptions.seeds(), tableName)
+              .createReplica(
+                  new ReplicationEndpoint(target, replicaOptions.seeds(), tableName),
+                  new SplittableRandom().nextLong() | 1)
+              .join();
+      BooleanSupplier isFollowing =
+          () ->
+              target
+                  .callMaster(
+                      ReplicationMethods.LIST_REPLICATIONS, Empty.getDefaultInstance(), false)
+                  .join()
+                  .getReplicationsList()
+                  .stream()
+                  .anyMatch(
+                      status ->
+                          status.getReplicationId() == replicationId
+                              && status.getState() == ReplicationStatus.State.FOLLOWING);
+      if (!Polling.waitUntil(COPY_TIMEOUT, isFollowing)) {
+        throw new StoreException(
+            ErrorCode.UNAVAILABLE,
+            "the replica has not copied table " + tableName + " within " + COPY_TIMEOUT);
+      }
+    }
   }
 
   private static Runnable consumeChanges(

@@ -74,13 +74,14 @@ public final class FleetBenchmark implements Benchmark {
       driver.setMaxRegionSize(options.tableName, maxRegionSizeBytes);
       run.getReport().addCount("max_region_size_bytes", maxRegionSizeBytes);
     }
+    boolean followsChanges = options.followsChanges || !options.replicaSeeds.isEmpty();
     var changeLag = new ChangeLag(table);
     Runnable stopConsumer =
-        options.followsChanges
-            ? driver.followChanges(options.tableName, changeLag::recordChange)
+        followsChanges
+            ? driver.followChanges(options.tableName, options.replicaSeeds, changeLag::recordChange)
             : () -> {};
     Schedule schedule = Schedule.startNow(options.warmup, options.duration);
-    if (options.followsChanges) {
+    if (followsChanges) {
       table.setWriteListener(positions -> changeLag.recordWrite(positions, schedule));
     }
     Future<?> monitoring = threads.submit(() -> monitor.monitorSplits(schedule));
@@ -102,7 +103,7 @@ public final class FleetBenchmark implements Benchmark {
         monitor::formatProgress);
     run.getResult("split monitoring", monitoring);
     monitor.addFigures(run.getReport());
-    if (options.followsChanges) {
+    if (followsChanges) {
       changeLag.addFigures(run.getReport());
     }
     stopConsumer.run();

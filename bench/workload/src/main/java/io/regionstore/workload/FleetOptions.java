@@ -73,6 +73,13 @@ public final class FleetOptions extends RunOptions {
           "Consume the table's change stream, and report the time from acknowledgement to consumer.")
   boolean followsChanges;
 
+  @Option(
+      names = "--replica-seeds",
+      paramLabel = "HOST:PORT,...",
+      description =
+          "Replicate the table to this cluster, which must have no table of its name, and consume the replica's change stream instead.")
+  String replicaSeeds = "";
+
   /** Returns the options that {@code arguments} select, such as {@code "--rate", "5000"}. */
   public static FleetOptions parseArguments(String... arguments) {
     return CommandLine.populateCommand(new FleetOptions(), arguments);

@@ -59,9 +59,10 @@ public interface StoreDriver {
 
   /**
    * Enables the table's change stream, and passes the key of each later change to {@code consumer}
-   * until the result is run.
+   * until the result is run. Unless {@code replicaSeeds} is empty, the changes are those of a new
+   * replica in that cluster.
    */
-  default Runnable followChanges(String tableName, Consumer<byte[]> consumer) {
+  default Runnable followChanges(String tableName, String replicaSeeds, Consumer<byte[]> consumer) {
     throw new StoreException(ErrorCode.INVALID_ARGUMENT, "this store has no change streams");
   }
 

@@ -520,6 +520,12 @@ final class DefaultAsyncAdmin implements AsyncAdmin, MasterCaller {
                 AdminMethods.DECLARE_NODE_LOST, request, /* isWrite= */ true));
   }
 
+  <Q, R> CompletableFuture<R> callIdempotentMethod(
+      RpcMethod<Q, R> method, Q request, boolean isWrite) {
+    return submitCall(
+        () -> new MasterCall<>(context, scope, isWrite ? Kind.WRITE : Kind.READ, method, request));
+  }
+
   <Q, R> CompletableFuture<R> callAnyServer(RpcMethod<Q, R> method, Q request, boolean isWrite) {
     return startCall(admin -> admin.submitAnyServerCall(method, request, isWrite));
   }

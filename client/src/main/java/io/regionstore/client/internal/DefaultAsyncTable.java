@@ -11,8 +11,10 @@ import io.regionstore.client.AsyncTable;
 import io.regionstore.client.BatchResult;
 import io.regionstore.client.BulkWriter;
 import io.regionstore.client.ChangeReader;
+import io.regionstore.client.ChangeStreamPage;
 import io.regionstore.client.ChangeToken;
 import io.regionstore.client.Condition;
+import io.regionstore.client.InvalidRequestException;
 import io.regionstore.client.PageReader;
 import io.regionstore.client.RequestRefusedException;
 import io.regionstore.client.Row;
@@ -45,8 +47,10 @@ import io.regionstore.client.internal.write.BufferedBulkWriter;
 import io.regionstore.client.internal.write.RangeDeletion;
 import io.regionstore.client.internal.write.TableWriter;
 import io.regionstore.client.internal.write.UpdateOperation;
+import io.regionstore.protocol.ChangeCursor;
 import io.regionstore.protocol.ChangeQuery;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.Replicas;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -238,6 +242,20 @@ final class DefaultAsyncTable implements AsyncTable {
   @Override
   public ChangeReader newChangeReader(ChangeToken token) {
     return createChangePoller(token, ChangePoller.DEFAULT_MAX_PAGE_COUNT);
+  }
+
+  CompletableFuture<ChangeStreamPage> readSourcePage(
+      long replicationId, ChangeCursor cursor, boolean isSmall) {
+    return changeFetcher.readPage(
+        ChangeQuery.newBuilder().setCursor(cursor).build(),
+        isSmall,
+        schema -> {
+          if (!Replicas.hasTarget(schema.getMessage(), replicationId)) {
+            throw new InvalidRequestException(
+                "the source's table '%s' no longer has this replica".formatted(router.tableName));
+          }
+        },
+        tableScope);
   }
 
   ChangePoller createChangePoller(ChangeToken token, int maxPageCount) {

@@ -4,6 +4,7 @@ import io.regionstore.client.Admin;
 import io.regionstore.client.AsyncAdmin;
 import io.regionstore.client.AsyncTable;
 import io.regionstore.client.ChangePageReader;
+import io.regionstore.client.ChangeStreamPage;
 import io.regionstore.client.ChangeToken;
 import io.regionstore.client.ClientOptions;
 import io.regionstore.client.GatewayClient;
@@ -15,9 +16,11 @@ import io.regionstore.client.internal.core.BlockingCaller;
 import io.regionstore.client.internal.routing.ClientContext;
 import io.regionstore.client.internal.routing.SharedLocationCache;
 import io.regionstore.client.internal.routing.TableRouter;
+import io.regionstore.protocol.ChangeCursor;
 import io.regionstore.protocol.ConfigurationRecord;
 import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.protocol.NodeMethods;
+import io.regionstore.protocol.ReplicaSource;
 import io.regionstore.rpc.CallerIdentity;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
@@ -142,6 +145,19 @@ public final class DefaultClient implements GatewayClient, OperatorClient {
   @Override
   public <Q, R> R writeToAnyServer(RpcMethod<Q, R> method, Q request) {
     return caller.awaitWrite(() -> admin.callAnyServer(method, request, /* isWrite= */ true));
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> callMaster(
+      RpcMethod<Q, R> method, Q request, boolean isWrite) {
+    return admin.callIdempotentMethod(method, request, isWrite);
+  }
+
+  @Override
+  public CompletableFuture<ChangeStreamPage> readSourcePage(
+      ReplicaSource source, ChangeCursor cursor, boolean isSmall) {
+    return getCachedTable(source.getTableName(), CallerIdentity.SELF)
+        .readSourcePage(source.getReplicationId(), cursor, isSmall);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.regionstore.protocol;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Functions on {@link ChangeCursor}s. */
 public final class ChangeCursors {
@@ -18,6 +19,18 @@ public final class ChangeCursors {
       narrowed.clearCopyKey();
     }
     return narrowed.build();
+  }
+
+  /**
+   * Returns the keys whose changes {@code cursor} follows, unless it has yet to copy all of them.
+   */
+  public static Optional<KeyRange> findFollowedRange(ChangeCursor cursor) {
+    if (!cursor.hasCopyKey()) {
+      return Optional.of(KeyRange.of(cursor));
+    }
+    return cursor.getCopyKey().equals(cursor.getStartKey())
+        ? Optional.empty()
+        : Optional.of(new KeyRange(cursor.getStartKey(), cursor.getCopyKey()));
   }
 
   /** Returns the parts of {@code cursors} that lie in {@code range}. */

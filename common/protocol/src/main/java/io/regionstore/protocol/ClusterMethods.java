@@ -87,6 +87,11 @@ public final class ClusterMethods {
           PollBackupTaskRequest.parser(),
           PollBackupTaskResponse.parser());
 
+  /** From the master to the owners of a replica's regions. */
+  public static final RpcMethod<ReplicaReportRequest, ReplicaReports> GET_REPLICA_REPORTS =
+      AdminMethods.defineMethod(
+          270, "GetReplicaReports", ReplicaReportRequest.parser(), ReplicaReports.parser());
+
   private ClusterMethods() {}
 
   private static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> defineMethod(

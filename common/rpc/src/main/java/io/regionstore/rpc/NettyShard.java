@@ -48,7 +48,7 @@ public final class NettyShard {
   }
 
   /** See {@link NettyRuntime#createTransport}. */
-  Transport createTransport(@Nullable Credential credential) {
+  public Transport createTransport(@Nullable Credential credential) {
     var addedClient = new RpcClient(sockets, environment, resolverExecutor, maxConnectionCount);
     if (credential != null) {
       addedClient.enableTls(new ClientTls(credential));

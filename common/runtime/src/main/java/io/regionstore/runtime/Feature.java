@@ -23,7 +23,9 @@ public enum Feature {
   COLUMNAR_BLOCKS(3),
 
   /** Positions in log entries, and change files in region records. */
-  CHANGE_STREAMS(3);
+  CHANGE_STREAMS(3),
+  /** Sources and targets in schemas, and replicas' checkpoints in region records. */
+  REPLICATION(3);
 
   /** The level of a cluster that release 0.3.0 or an earlier one has created. */
   public static final int BASE_LEVEL = 1;

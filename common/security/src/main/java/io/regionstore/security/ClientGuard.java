@@ -4,6 +4,7 @@ import static io.regionstore.security.ClientRights.ALL_TABLES;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.Message;
+import io.regionstore.protocol.AddReplicaRequest;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.AlterTableRequest;
 import io.regionstore.protocol.BackupMethods;
@@ -13,13 +14,16 @@ import io.regionstore.protocol.CompletedOperations;
 import io.regionstore.protocol.CreateSnapshotRequest;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.DeleteRangeRequest;
+import io.regionstore.protocol.DropReplicationRequest;
 import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.ListSnapshotsRequest;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.MultiScanRequest;
 import io.regionstore.protocol.OperatorMethods;
+import io.regionstore.protocol.PromoteReplicaRequest;
 import io.regionstore.protocol.ReadChangesRequest;
+import io.regionstore.protocol.ReplicationMethods;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.SnapshotHandle;
 import io.regionstore.protocol.SnapshotList;
@@ -110,6 +114,15 @@ final class ClientGuard implements CallGuard {
           requireAdmin(BackupMethods.GET_JOB, _ -> ALL_TABLES),
           requireAdmin(BackupMethods.LIST_JOBS, _ -> ALL_TABLES),
           requireAdmin(BackupMethods.CANCEL_JOB, _ -> ALL_TABLES),
+          requireAdmin(ReplicationMethods.ADD_REPLICA, AddReplicaRequest::getTableName),
+          // The servers then read, with their own credential, from the addresses in the request.
+          requireAdmin(ReplicationMethods.CREATE_REPLICA, _ -> ALL_TABLES),
+          defineRule(
+              ReplicationMethods.REPORT_REPLICA,
+              (_, rights, request) -> rights.checkRight(Right.READ, request.getTableName())),
+          requireAdmin(ReplicationMethods.LIST_REPLICATIONS, _ -> ALL_TABLES),
+          requireAdmin(ReplicationMethods.PROMOTE_REPLICA, PromoteReplicaRequest::getTableName),
+          requireAdmin(ReplicationMethods.DROP_REPLICATION, DropReplicationRequest::getTableName),
           requireAdmin(AdminMethods.MOVE_REGION, _ -> ALL_TABLES),
           requireAdmin(AdminMethods.MERGE_REGIONS, _ -> ALL_TABLES),
           requireAdmin(AdminMethods.GET_CLUSTER_STATUS, _ -> ALL_TABLES),
@@ -168,6 +181,10 @@ final class ClientGuard implements CallGuard {
               BackupMethods.BEGIN_RESTORE,
               BackupMethods.START_JOB,
               BackupMethods.CANCEL_JOB,
+              ReplicationMethods.ADD_REPLICA,
+              ReplicationMethods.CREATE_REPLICA,
+              ReplicationMethods.PROMOTE_REPLICA,
+              ReplicationMethods.DROP_REPLICATION,
               PolicyMethods.CHANGE_POLICY)
           .collect(Collectors.toUnmodifiableMap(RpcMethod::id, RpcMethod::name));
 

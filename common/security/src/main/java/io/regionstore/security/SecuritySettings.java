@@ -22,7 +22,15 @@ public final class SecuritySettings {
               + " has failed with an unknown outcome. Each read costs the coordinators one transaction.",
           Units::parsePositiveDuration);
 
-  public static final List<Setting<?>> ALL = List.of(CREDENTIAL, RIGHTS_REFRESH_INTERVAL);
+  public static final Setting<String> REPLICATION_CREDENTIAL =
+      Setting.ofPath(
+          "security.replication-credential",
+          "",
+          "The absolute path of a client credential that the source cluster of this cluster's replicas has issued, with the read right on their tables."
+              + " Masters and region servers use it. If it is empty, they connect to the source without TLS.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(CREDENTIAL, REPLICATION_CREDENTIAL, RIGHTS_REFRESH_INTERVAL);
 
   private SecuritySettings() {}
 }

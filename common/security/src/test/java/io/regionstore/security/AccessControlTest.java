@@ -24,6 +24,7 @@ import io.regionstore.protocol.MultiScanRequest;
 import io.regionstore.protocol.OperatorMethods;
 import io.regionstore.protocol.ReadChangesRequest;
 import io.regionstore.protocol.ReadSnapshotFileRequest;
+import io.regionstore.protocol.ReplicationMethods;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.UpdateRequest;
 import io.regionstore.protocol.WriteRequest;
@@ -96,7 +97,11 @@ class AccessControlTest {
   void everyPublicMethodHasRule() throws IllegalAccessException {
     for (Class<?> type :
         List.of(
-            DataMethods.class, AdminMethods.class, BackupMethods.class, OperatorMethods.class)) {
+            DataMethods.class,
+            AdminMethods.class,
+            BackupMethods.class,
+            OperatorMethods.class,
+            ReplicationMethods.class)) {
       for (Field field : type.getFields()) {
         if (field.get(null) instanceof RpcMethod<?, ?> method) {
           assertThat(ClientGuard.hasRule(method.id()))

@@ -15,14 +15,17 @@ import io.regionstore.monitoring.history.ClusterHistory;
 import io.regionstore.monitoring.node.NodeServices;
 import io.regionstore.regionserver.ShardedRegionServer;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.NettyRuntime;
 import io.regionstore.rpc.NettyShard;
+import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Service;
 import io.regionstore.runtime.Settings;
 import io.regionstore.s3.S3StorageProvider;
 import io.regionstore.security.AccessControl;
+import io.regionstore.security.SecuritySettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,8 +51,7 @@ record RoleFactory(
     var metricSources = new ArrayList<Monitoring.MetricSource>();
     Service service =
         switch (role) {
-          case MASTER ->
-              createSeedService(createBoundContext(shard), RoleFactory::createMaster, history);
+          case MASTER -> createSeedService(createBoundContext(shard), this::createMaster, history);
           case REGION_SERVER ->
               createSeedService(
                   createBoundContext(shard),
@@ -94,8 +96,18 @@ record RoleFactory(
     return coordinator;
   }
 
-  private static Master createMaster(ProcessContext context) {
+  /**
+   * A source cluster has authorities and a cluster id of its own, so it needs its own connections.
+   */
+  private Transport createSourceTransport(int shardIndex) {
+    String directory = configuration.settings().get(SecuritySettings.REPLICATION_CREDENTIAL);
+    Credential credential = directory.isEmpty() ? null : Credential.load(Path.of(directory));
+    return hooks.wrapTransport(runtime.getShards().get(shardIndex).createTransport(credential));
+  }
+
+  private Master createMaster(ProcessContext context) {
     var master = new Master(context);
+    master.setSourceTransport(() -> createSourceTransport(0));
     master.setStorageProvider(new S3StorageProvider(context.settings()));
     return master;
   }
@@ -112,6 +124,7 @@ record RoleFactory(
               shard.environment().getEventLoop(), shard.transport()::reportMetrics));
     }
     var server = new ShardedRegionServer(contexts);
+    server.setSourceTransports(this::createSourceTransport);
     server.enforceRateLimits(configurationSource.getReplica()::getRecord);
     server.setStorageProvider(new S3StorageProvider(configuration.settings()));
     for (ProcessContext context : contexts) {

@@ -27,6 +27,7 @@ class PackageOrderTest {
         "table",
         "snapshot",
         "backup",
+        "replication",
         "status");
   }
 
@@ -39,7 +40,8 @@ class PackageOrderTest {
         "maintenance",
         "recovery",
         "transition",
-        "request");
+        "request",
+        "replication");
   }
 
   @Test

@@ -21,6 +21,8 @@ import io.regionstore.master.recovery.Reconciler;
 import io.regionstore.master.recovery.ServerRecovery;
 import io.regionstore.master.recovery.SplitResolver;
 import io.regionstore.master.recovery.TakeoverPriorities;
+import io.regionstore.master.replication.ReplicationAdmin;
+import io.regionstore.master.replication.ReplicationMonitor;
 import io.regionstore.master.snapshot.SnapshotAdmin;
 import io.regionstore.master.snapshot.SnapshotCleaner;
 import io.regionstore.master.snapshot.SnapshotLeases;
@@ -78,6 +80,8 @@ final class ActiveMaster {
   final SnapshotLeases snapshotLeases;
   final BackupAdmin backupAdmin;
   final BackupJobManager backupJobs;
+  final ReplicationMonitor replications;
+  final ReplicationAdmin replicationAdmin;
   final RegionAdmin regionAdmin;
   final MergeCoordinator merges;
   final StatusReporter statusReporter;
@@ -147,6 +151,8 @@ final class ActiveMaster {
             store,
             clock::estimateTimeMicros,
             new BackupJobRun.Services(backupAdmin, snapshotAdmin, tableAdmin, monitor));
+    replications = new ReplicationMonitor(store, monitor, tableAdmin, clock::estimateTimeMicros);
+    replicationAdmin = new ReplicationAdmin(store, tableAdmin, replications);
     statusReporter = new StatusReporter(store, monitor);
     regionLister = new RegionLister(store, metadataRegion, monitor);
     statusCollector =

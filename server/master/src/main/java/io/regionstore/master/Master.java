@@ -20,7 +20,9 @@ import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.NodeIdentity;
+import io.regionstore.protocol.ReplicationMethods;
 import io.regionstore.protocol.SnapshotSummary;
+import io.regionstore.region.replication.SourceClients;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.AuditLog;
 import io.regionstore.rpc.RpcMethod;
@@ -38,6 +40,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The master role. It is a standby, or holds a term and is the active master of that term; {@link
@@ -48,11 +51,13 @@ public final class Master implements Service {
   private final MasterElection election;
   private final Set<Integer> termMethodIds = ConcurrentHashMap.newKeySet();
   private StorageProvider storageProvider = StorageProvider.NONE;
+  private SourceClients sourceClients;
 
   public Master(ProcessContext context) {
     MasterSettings.validateSettings(context.settings());
     this.context = context;
     election = new MasterElection(context);
+    sourceClients = new SourceClients(context.environment(), context::transport);
   }
 
   @Override
@@ -143,6 +148,7 @@ public final class Master implements Service {
                             .addAllViolations(master.growthLimiter.listViolations())
                             .build()));
     serveBackupMethods();
+    serveReplicationMethods();
     election.start();
     return Futures.completedVoid();
   }
@@ -178,6 +184,33 @@ public final class Master implements Service {
     serveIfActive(
         ClusterMethods.GET_FILE_CREATOR,
         (master, request) -> completedFuture(master.backupAdmin.getFileCreator(request)));
+  }
+
+  private void serveReplicationMethods() {
+    election.addActivationListener(master -> master.replications.start(sourceClients));
+    serveChange(
+        ReplicationMethods.ADD_REPLICA,
+        (master, request) -> master.replicationAdmin.addReplica(request));
+    serveGrowingChange(
+        ReplicationMethods.CREATE_REPLICA,
+        (master, request) -> master.replicationAdmin.createReplica(request));
+    serveChange(
+        ReplicationMethods.PROMOTE_REPLICA,
+        (master, request) -> master.replicationAdmin.promoteReplica(request));
+    serveChange(
+        ReplicationMethods.DROP_REPLICATION,
+        (master, request) -> master.replicationAdmin.dropReplication(request));
+    serveIfActive(
+        ReplicationMethods.REPORT_REPLICA,
+        (master, request) -> master.replications.recordReport(request));
+    serveIfActive(
+        ReplicationMethods.LIST_REPLICATIONS,
+        (master, _) -> master.replications.listReplications());
+  }
+
+  /** Gives this master a transport to the sources of replicas. Call it before start. */
+  public void setSourceTransport(Supplier<Transport> transportFactory) {
+    sourceClients = new SourceClients(context.environment(), transportFactory);
   }
 
   /** Gives the backup jobs their object storage. Call it before start. */
@@ -302,6 +335,7 @@ public final class Master implements Service {
           master.clock.listWarnings().size());
       master.balancer.reportMetrics(sink);
       master.backupJobs.reportMetrics(sink);
+      master.replications.reportMetrics(sink);
     }
   }
 

@@ -13,6 +13,8 @@ import io.regionstore.protocol.RangeTombstone;
 import io.regionstore.protocol.RedoPoint;
 import io.regionstore.protocol.RegionBoundary;
 import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.ReplicaSegment;
+import io.regionstore.protocol.Replicas;
 import io.regionstore.protocol.SplitInTransition;
 import java.util.Arrays;
 import java.util.List;
@@ -45,7 +47,12 @@ public final class RecordTransitions {
    * changes.
    */
   public static RegionRecord copyForSnapshot(RegionRecord record) {
-    return record.toBuilder().clearOwnerId().clearRedoPoints().clearChangeHistory().build();
+    return record.toBuilder()
+        .clearOwnerId()
+        .clearRedoPoints()
+        .clearChangeHistory()
+        .clearReplicaSegments()
+        .build();
   }
 
   /**
@@ -79,6 +86,16 @@ public final class RecordTransitions {
   public static RegionRecord advanceWatermark(RegionRecord record, long position) {
     return startNextVersion(record)
         .setMaxTimestampMicros(Math.max(record.getMaxTimestampMicros(), position))
+        .build();
+  }
+
+  /** Later owners assign positions above the local positions of {@code segments}. */
+  public static RegionRecord setReplicaSegments(
+      RegionRecord record, List<ReplicaSegment> segments) {
+    long position = segments.stream().mapToLong(ReplicaSegment::getLocalPosition).max().orElse(0);
+    return advanceWatermark(record, position).toBuilder()
+        .clearReplicaSegments()
+        .addAllReplicaSegments(segments)
         .build();
   }
 
@@ -183,6 +200,12 @@ public final class RecordTransitions {
                 .build())
         .map(RangeTombstones::retainOverlapping)
         .map(ChangeHistories::narrowToDaughter)
+        .map(
+            daughter ->
+                daughter.toBuilder()
+                    .clearReplicaSegments()
+                    .addAllReplicaSegments(Replicas.narrowSegments(daughter))
+                    .build())
         .toList();
   }
 
@@ -216,6 +239,7 @@ public final class RecordTransitions {
           ChangeHistories.mergeHistories(lower.getChangeHistory(), upper.getChangeHistory()));
     }
     return merged
+        .addAllReplicaSegments(upper.getReplicaSegmentsList())
         .setRegionId(regionId)
         .setEndKey(upper.getEndKey())
         .setEpoch(Math.max(lower.getEpoch(), upper.getEpoch()) + 1)

@@ -34,6 +34,8 @@ import io.regionstore.protocol.ShardStatus;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.region.RegionHost;
 import io.regionstore.region.core.ProcessBudgets;
+import io.regionstore.region.replication.Replicator;
+import io.regionstore.region.replication.SourceClients;
 import io.regionstore.regionserver.traffic.CallAccounting;
 import io.regionstore.regionserver.traffic.RateLimiter;
 import io.regionstore.regionserver.traffic.TableLabels;
@@ -91,7 +93,8 @@ public final class RegionServer implements Service {
   /** The master has assigned an id, whose log is being created. */
   private record Joining(long serverId) implements Membership {}
 
-  private record Joined(WriteAheadLog log, RegionHost host, OutageProbe barrierProbe)
+  private record Joined(
+      WriteAheadLog log, RegionHost host, Replicator replicator, OutageProbe barrierProbe)
       implements Membership {
     /** Without a quorum of its log's replicas, an incarnation cannot learn of its fence. */
     boolean mayBeDeposed() {
@@ -120,6 +123,7 @@ public final class RegionServer implements Service {
   private final RecentRegionIds locatedRegionIds = new RecentRegionIds(/* maxCount= */ 64);
 
   private StorageProvider storageProvider = StorageProvider.NONE;
+  private SourceClients sourceClients;
   private boolean isRegistering;
   private long registrationId;
   private boolean isDraining;
@@ -155,6 +159,7 @@ public final class RegionServer implements Service {
     fileService = new FileServiceClient(process);
     logService = new ReplicatedLogService(process, fileService);
     master = new MasterConnection(process);
+    sourceClients = new SourceClients(process.environment(), process::transport);
     cluster = new ClusterReplica(process.environment(), heartbeatResponder.getMap());
     IntSupplier serverCount = () -> cluster.getMemtableUsage().getServerCount();
     coordinationProbe = new OutageProbe(process.environment().getEventLoop(), serverCount);
@@ -208,6 +213,12 @@ public final class RegionServer implements Service {
     transport.serve(
         ClusterMethods.MAINTAIN_TABLE,
         request -> getHost(request.getServerId()).maintainTable(request));
+    transport.serve(
+        ClusterMethods.GET_REPLICA_REPORTS,
+        request ->
+            getIncarnation(request.getServerId())
+                .replicator
+                .createReports(request.getNeedsCheckpoint()));
     serveFollowerMethods(transport);
     serveBackupMethods(transport);
     joinCluster();
@@ -250,6 +261,11 @@ public final class RegionServer implements Service {
     transport.serve(
         ClusterMethods.POLL_BACKUP_TASK,
         new BackupTaskWorker(process, storageProvider, fileService, writer)::pollTask);
+  }
+
+  /** Call it before start. */
+  void setSourceTransport(Supplier<Transport> transportFactory) {
+    sourceClients = new SourceClients(process.environment(), transportFactory);
   }
 
   /** Call it before start. */
@@ -419,11 +435,9 @@ public final class RegionServer implements Service {
     LOGGER.info("Joined the cluster as incarnation {}", log.getLogId());
     var barrierProbe = new OutageProbe(process.environment().getEventLoop());
     barrierProbe.startProbing(() -> !log.awaitFenced().isDone(), log::awaitReadBarrier);
-    membership =
-        new Joined(
-            log,
-            new RegionHost(process, processBudgets, log, logService, fileService, master, cluster),
-            barrierProbe);
+    var host =
+        new RegionHost(process, processBudgets, log, logService, fileService, master, cluster);
+    membership = new Joined(log, host, host.startReplicator(sourceClients), barrierProbe);
     Futures.logFailure(
         log.awaitFenced()
             .thenRun(

@@ -7,6 +7,7 @@ import io.regionstore.protocol.ConfigurationRecord;
 import io.regionstore.region.core.ProcessBudgets;
 import io.regionstore.regionserver.traffic.RateLimiter;
 import io.regionstore.regionserver.traffic.TableLabels;
+import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.MetricSink;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -203,5 +205,15 @@ public final class ShardedRegionServer implements Service {
                 .map(shard -> Futures.invokeOn(shard.loop, () -> action.apply(shard.server)))
                 .toList())
         .whenCompleteAsync((_, _) -> {}, shards.getFirst().loop);
+  }
+
+  /**
+   * Gives each shard, by its index, a transport to the sources of replicas. Call it before start.
+   */
+  public void setSourceTransports(IntFunction<Transport> transportFactory) {
+    for (int index = 0; index < shards.size(); index++) {
+      int shardIndex = index;
+      shards.get(index).server.setSourceTransport(() -> transportFactory.apply(shardIndex));
+    }
   }
 }

@@ -66,10 +66,13 @@ import io.regionstore.region.recovery.LogFollower;
 import io.regionstore.region.recovery.LogReplayer;
 import io.regionstore.region.recovery.LogShipper;
 import io.regionstore.region.recovery.ReplayWarmup;
+import io.regionstore.region.replication.Replicator;
+import io.regionstore.region.replication.SourceClients;
 import io.regionstore.region.request.ChangeReadHandler;
 import io.regionstore.region.request.MultiScanHandler;
 import io.regionstore.region.request.RangeDeleteHandler;
 import io.regionstore.region.request.ReadHandler;
+import io.regionstore.region.request.ReplicaAccess;
 import io.regionstore.region.request.RequestPresorter;
 import io.regionstore.region.request.RequestRouter;
 import io.regionstore.region.request.RequestRunner;
@@ -127,6 +130,7 @@ public final class RegionHost {
   private final RegionReleaser releaser;
   private final RegionAcceptor acceptor;
   private final Splitter splitter;
+  private final Function<SourceClients, Replicator> replicatorFactory;
   private final Merger merger;
   private final Flusher flusher;
   private final Compactor compactor;
@@ -198,6 +202,10 @@ public final class RegionHost {
     changeReadHandler =
         new ChangeReadHandler(
             host, router, runner, readHandler, new WatermarkAdvancer(host, commitQueue));
+    var replicaHandlers =
+        new ReplicaAccess.Handlers(
+            runner, admission, applier, readHandler, changeReadHandler, rangeDeleteHandler);
+    replicatorFactory = clients -> new Replicator(host, commitQueue, replicaHandlers, clients);
     var idAllocator = new RegionIdAllocator(host);
     splitter =
         new Splitter(host, new SplitJournal(process.coordinationStore()), commitQueue, idAllocator);
@@ -288,6 +296,13 @@ public final class RegionHost {
 
   public WriteAdmission getAdmission() {
     return admission;
+  }
+
+  /** Makes the regions of replicas follow their sources. Call it at most once. */
+  public Replicator startReplicator(SourceClients clients) {
+    Replicator replicator = replicatorFactory.apply(clients);
+    replicator.start();
+    return replicator;
   }
 
   public LogShipper getShipper() {

@@ -45,6 +45,10 @@ final class ClientRuntime implements AutoCloseable {
     return runtime.getEnvironment();
   }
 
+  List<Address> getSeeds() {
+    return options.seeds();
+  }
+
   Admin getAdmin() {
     return adminClient.getAdmin();
   }

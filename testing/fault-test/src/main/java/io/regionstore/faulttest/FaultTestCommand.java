@@ -68,6 +68,12 @@ public final class FaultTestCommand implements Callable<Integer> {
           "Give the table a change stream, and compare a consumer's changes with the writes.")
   private boolean hasChangeStream;
 
+  @Option(
+      names = "--replica",
+      description =
+          "As --change-stream, and also replicate the table within the cluster and check the replica's rows.")
+  private boolean hasReplica;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Path directory = harness.createOutputDirectory();
@@ -102,6 +108,9 @@ public final class FaultTestCommand implements Callable<Integer> {
   }
 
   private WorkloadRun.Followers getFollowers() {
+    if (hasReplica) {
+      return WorkloadRun.Followers.REPLICA;
+    }
     return hasChangeStream ? WorkloadRun.Followers.CHANGE_STREAM : WorkloadRun.Followers.NONE;
   }
 

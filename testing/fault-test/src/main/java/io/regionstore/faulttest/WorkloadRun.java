@@ -1,7 +1,9 @@
 package io.regionstore.faulttest;
 
 import io.regionstore.client.CheckResult;
+import io.regionstore.client.OperatorClient;
 import io.regionstore.client.RegionStoreClient;
+import io.regionstore.client.ReplicationEndpoint;
 import io.regionstore.faulttest.history.Event;
 import io.regionstore.faulttest.history.History;
 import io.regionstore.faulttest.history.Workload;
@@ -10,6 +12,7 @@ import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -18,10 +21,16 @@ final class WorkloadRun {
   /** What follows the table. Each value includes the earlier ones. */
   enum Followers {
     NONE,
-    CHANGE_STREAM
+    CHANGE_STREAM,
+    /** In the same cluster, so that every fault hits both sides. */
+    REPLICA
   }
 
   private static final Duration CHANGE_RETENTION = Duration.ofDays(30);
+
+  /** The first copy then meets existing rows and running writes. */
+  private static final Duration REPLICA_START_DELAY = Duration.ofSeconds(2);
+
   private static final int CLIENT_COUNT = 4;
   private static final int KEY_COUNT = 20_000;
   private static final long MAX_REGION_SIZE_BYTES = 256 << 10;
@@ -50,7 +59,7 @@ final class WorkloadRun {
             history);
   }
 
-  void start() {
+  void start() throws InterruptedException {
     runtime
         .getAdmin()
         .createTable(
@@ -76,6 +85,23 @@ final class WorkloadRun {
               workload.startAdmin(environment, runtime.createClient());
               workload.startSnapshots(environment, runtime.createClient(), SNAPSHOT_INTERVAL);
             });
+    if (followers == Followers.REPLICA) {
+      Thread.sleep(REPLICA_START_DELAY);
+      startReplica();
+    }
+  }
+
+  private void startReplica() {
+    String tableName = workload.defineTable().name();
+    OperatorClient client = OperatorClient.fromClient(runtime.createClient());
+    var replica = new ReplicationEndpoint(client, runtime.getSeeds(), tableName + "-replica");
+    new ReplicationEndpoint(client, runtime.getSeeds(), tableName)
+        .createReplica(replica, new SplittableRandom().nextLong() | 1)
+        .join();
+    Environment environment = runtime.getEnvironment();
+    environment
+        .getEventLoop()
+        .execute(() -> workload.startReplicaChecks(environment, client, replica.tableName()));
   }
 
   /** Starts to measure the time until the cluster has settled, and returns at once. */

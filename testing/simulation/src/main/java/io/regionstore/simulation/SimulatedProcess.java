@@ -83,7 +83,7 @@ public final class SimulatedProcess {
             settings,
             new SimulatedEnvironment(random),
             transport,
-            simulation.getCoordination().createClient(this));
+            simulation.selectCoordination(name).createClient(this));
   }
 
   public ProcessContext getContext() {

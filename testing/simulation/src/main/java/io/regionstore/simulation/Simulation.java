@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
@@ -32,6 +33,7 @@ public final class Simulation {
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final SimulatedNetwork network = new SimulatedNetwork(this);
   private final SimulatedCoordination coordination = new SimulatedCoordination(this);
+  private final Map<String, SimulatedCoordination> coordinationsByNamePrefix = new TreeMap<>();
   private BiConsumer<SimulatedProcess, Failpoint> failpointListener = (process, failpoint) -> {};
   private @Nullable AssertionError failure;
   private String activeProcessName = "";
@@ -69,6 +71,23 @@ public final class Simulation {
 
   public SimulatedNetwork getNetwork() {
     return network;
+  }
+
+  /**
+   * Creates the store of a further cluster, whose processes' names start with {@code namePrefix}.
+   */
+  public SimulatedCoordination addCoordination(String namePrefix) {
+    var added = new SimulatedCoordination(this);
+    coordinationsByNamePrefix.put(namePrefix, added);
+    return added;
+  }
+
+  SimulatedCoordination selectCoordination(String processName) {
+    return coordinationsByNamePrefix.entrySet().stream()
+        .filter(entry -> processName.startsWith(entry.getKey()))
+        .map(Map.Entry::getValue)
+        .findFirst()
+        .orElse(coordination);
   }
 
   public SimulatedCoordination getCoordination() {

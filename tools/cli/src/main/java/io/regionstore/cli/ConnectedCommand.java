@@ -4,8 +4,10 @@ import io.regionstore.client.ClientOptions;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.commandsupport.ClientArguments;
 import io.regionstore.options.ParsingConverter;
+import io.regionstore.rpc.Address;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -28,6 +30,10 @@ abstract class ConnectedCommand implements Callable<Integer> {
       converter = ParsingConverter.ToDuration.class,
       description = "How long to retry an operation, up to 2m. Default: 30s.")
   private @Nullable Duration timeout;
+
+  List<Address> getSeeds() {
+    return connection.getSeeds();
+  }
 
   /** Does the command's work. An exception makes the exit status 1. */
   abstract void execute(RegionStoreClient client) throws IOException;

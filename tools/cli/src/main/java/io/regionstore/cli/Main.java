@@ -60,6 +60,7 @@ public final class Main {
           NodeCommands.class,
           ClockCommands.class,
           UpgradeCommands.class,
+          ReplicationCommands.class,
           CheckCommand.class,
           SecurityCommands.class,
           BenchCommand.class,

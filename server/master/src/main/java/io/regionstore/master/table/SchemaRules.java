@@ -10,6 +10,7 @@ import io.regionstore.protocol.FamilyChange;
 import io.regionstore.protocol.FamilySchema;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.Limits;
+import io.regionstore.protocol.Replicas;
 import io.regionstore.protocol.RetentionRule;
 import io.regionstore.protocol.RetiredRules;
 import io.regionstore.protocol.TableSchema;
@@ -71,6 +72,13 @@ public final class SchemaRules {
   /** Returns the next version of a table. {@code clock} dates a change to a rule. */
   static TableSchema alterSchema(
       TableSchema current, AlterTableRequest request, Supplier<ClusterTimes> clock) {
+    Replicas.checkWritable(current);
+    checkArgument(
+        current.getReplicaTargetsCount() == 0
+            || !request.hasChangeRetentionMicros()
+            || request.getChangeRetentionMicros() != 0,
+        "a replica follows the change stream of table '%s': run 'replication drop' first"
+            .formatted(current.getName()));
     TableSchema.Builder schema =
         current.toBuilder().setVersion(current.getVersion() + 1).clearPendingSchemaChange();
     for (FamilyChange change : request.getFamilyChangesList()) {
@@ -114,15 +122,7 @@ public final class SchemaRules {
       return;
     }
     ClusterTimes times = clock.get();
-    boolean relaxesAgeLimit =
-        changedFamilies.stream()
-            .anyMatch(
-                family ->
-                    !DestructiveChanges.keepsAgeLimits(
-                        DestructiveChanges.findFamily(next, family.getFamilyId())
-                            .orElseThrow()
-                            .getRetention(),
-                        family.getRetention()));
+    boolean relaxesAgeLimit = relaxesAgeLimit(current, next);
     checkArgument(
         !relaxesAgeLimit || times.isConfirmed(),
         "table '%s' is unchanged, because an unconfirmed downtime or step of cluster time leaves it open which cells its age limit has expired: %s"
@@ -132,6 +132,20 @@ public final class SchemaRules {
         // Otherwise the new rules also hide whatever has expired since the erasure time.
         .setRetiredAtMicros(relaxesAgeLimit ? times.nowMicros() : times.erasureMicros());
     checkRetiredRulesSize(next);
+  }
+
+  /** Returns whether {@code next} may keep a cell that {@code current} expires by age. */
+  public static boolean relaxesAgeLimit(TableSchema current, TableSchemaOrBuilder next) {
+    return current.getFamiliesList().stream()
+        .anyMatch(
+            family ->
+                DestructiveChanges.findFamily(next, family.getFamilyId())
+                    .filter(successor -> !successor.equals(family))
+                    .filter(
+                        successor ->
+                            !DestructiveChanges.keepsAgeLimits(
+                                successor.getRetention(), family.getRetention()))
+                    .isPresent());
   }
 
   public static void checkRetiredRulesSize(TableSchemaOrBuilder schema) {
@@ -185,12 +199,15 @@ public final class SchemaRules {
     if (schema.getChangeStreamId() != 0) {
       features.checkEnabled(Feature.CHANGE_STREAMS);
     }
+    if (schema.hasReplicaSource() || schema.getReplicaTargetsCount() > 0) {
+      features.checkEnabled(Feature.REPLICATION);
+    }
   }
 
   /**
    * A stream that is enabled again gets a new id, because its earlier tokens would skip changes.
    */
-  private static void setChangeRetention(TableSchema.Builder schema, long retentionMicros) {
+  public static void setChangeRetention(TableSchema.Builder schema, long retentionMicros) {
     if (retentionMicros == 0) {
       schema.clearChangeRetentionMicros().clearChangeStreamId();
       return;

@@ -26,6 +26,7 @@ import io.regionstore.runtime.Futures;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Creates, clones, alters, drops and describes tables. */
@@ -63,7 +64,43 @@ public final class TableAdmin {
   }
 
   public CompletableFuture<TableSchema> createTable(CreateTableRequest request) {
-    return creator.createTable(request).thenCompose(this::awaitServing);
+    return createTable(request, SchemaRules.createSchema(request.getSchema(), /* tableId= */ 0));
+  }
+
+  /**
+   * Creates a table with {@code schema}, which the caller has validated, in place of the request's.
+   */
+  public CompletableFuture<TableSchema> createTable(
+      CreateTableRequest request, TableSchema schema) {
+    return creator.createTable(request, schema).thenCompose(this::awaitServing);
+  }
+
+  /**
+   * Applies {@code change} to the next version of a table's schema, and commits that unless it is
+   * otherwise equal. Completes once each server has the result or is fenced.
+   */
+  public CompletableFuture<TableSchema> updateSchema(
+      String tableName, Consumer<TableSchema.Builder> change) {
+    SchemaRules.checkTableName(tableName);
+    return changesByTableName
+        .submitTask(
+            tableName, () -> store.transact(edit -> putChangedSchema(tableName, change, edit)))
+        .thenCompose(this::awaitVisible);
+  }
+
+  private TableSchema putChangedSchema(
+      String tableName, Consumer<TableSchema.Builder> change, MetadataEdit edit) {
+    TableRecord table = state.getTable(tableName);
+    TableSchema current = table.getSchema();
+    TableSchema.Builder next = current.toBuilder().setVersion(current.getVersion() + 1);
+    change.accept(next);
+    if (next.clone().setVersion(current.getVersion()).build().equals(current)) {
+      return current;
+    }
+    TableSchema schema = versions.randomizeVersion(current, next.build());
+    SchemaRules.checkFeatures(schema, store.getTerm().getContext().features());
+    edit.putRow(MetadataRows.of(table.toBuilder().setSchema(schema).build()));
+    return schema;
   }
 
   public CompletableFuture<TableSchema> cloneSnapshot(CloneSnapshotRequest request) {

@@ -24,6 +24,7 @@ import io.regionstore.protocol.CreateTableRequest;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RegionBoundary;
 import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.Replicas;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.region.transition.RegionIds;
 import io.regionstore.runtime.ErrorCode;
@@ -74,8 +75,7 @@ public final class TableCreator {
   }
 
   /** Completes when the table and all its regions are durable. */
-  CompletableFuture<TableSchema> createTable(CreateTableRequest request) {
-    TableSchema schema = SchemaRules.createSchema(request.getSchema(), /* tableId= */ 0);
+  CompletableFuture<TableSchema> createTable(CreateTableRequest request, TableSchema schema) {
     List<RegionRecord> contents =
         SchemaRules.divideKeySpace(request.getSplitKeysList()).stream()
             .map(
@@ -150,7 +150,9 @@ public final class TableCreator {
     long snapshotId = snapshot.getSummary().getSnapshotId();
     Creation creation =
         beginCreation(
-            snapshot.getSchema().toBuilder().setName(request.getNewTableName()).build(),
+            Replicas.clearReplication(snapshot.getSchema())
+                .setName(request.getNewTableName())
+                .build(),
             request.getRequestId(),
             snapshots.streamRegionRecords(snapshotId, /* startIndex= */ 0),
             snapshots.getCloneSize(snapshotId),

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import io.regionstore.metadata.ChangeHistories;
 import io.regionstore.protocol.ChangeCursor;
+import io.regionstore.protocol.ChangeCursors;
 import io.regionstore.protocol.ChangeHistory;
 import io.regionstore.protocol.ChangeKeys;
 import io.regionstore.protocol.ChangeQuery;
@@ -101,7 +102,7 @@ public final class ChangeReadHandler {
   }
 
   private static boolean isAtCopyStart(ChangeCursor cursor) {
-    return cursor.hasCopyKey() && cursor.getCopyKey().equals(cursor.getStartKey());
+    return ChangeCursors.findFollowedRange(cursor).isEmpty();
   }
 
   private static ReadChangesResponse createRejection(Rejection rejection) {

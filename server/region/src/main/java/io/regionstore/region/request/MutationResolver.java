@@ -10,6 +10,7 @@ import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.MutationCursor;
 import io.regionstore.protocol.MutationType;
 import io.regionstore.protocol.PackedMutations;
+import io.regionstore.protocol.Replicas;
 import io.regionstore.protocol.RetentionRule;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.TableSchema;
@@ -55,6 +56,7 @@ final class MutationResolver {
       TableSchema schema,
       ReadContext context,
       ByteWriter output) {
+    Replicas.checkWritable(schema);
     if (schema.getPendingSchemaChange().getIsWholeTable()) {
       throw new StoreException(ErrorCode.UNAVAILABLE, "the table is being dropped");
     }

@@ -16,6 +16,7 @@ import io.regionstore.protocol.RangeDeleteChange;
 import io.regionstore.protocol.RangeTombstone;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.Rejection;
+import io.regionstore.protocol.Replicas;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.region.commit.CommitQueue;
 import io.regionstore.region.core.HostContext;
@@ -29,6 +30,7 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +70,12 @@ public final class RangeDeleteHandler {
   }
 
   public CompletableFuture<DeleteRangeResponse> deleteRange(DeleteRangeRequest request) {
+    return deleteRange(request, Replicas::checkWritable);
+  }
+
+  /** {@code schemaCheck} throws to prevent the delete. It also runs right before the commit. */
+  CompletableFuture<DeleteRangeResponse> deleteRange(
+      DeleteRangeRequest request, Consumer<TableSchema> schemaCheck) {
     validateRequest(request);
     byte[] startKey = request.getStartKey().toByteArray();
     RequestRouter.Routes routes =
@@ -76,6 +84,7 @@ public final class RangeDeleteHandler {
     if (region == null) {
       return completedFuture(createRejection(routes.createRejection(startKey, false)));
     }
+    schemaCheck.accept(routes.getSchema());
     if (host.hasRestriction(GrowthRestriction.NO_FLUSHES)) {
       return completedFuture(
           createRejection(Rejections.createOverloaded(OverloadCause.METADATA_SIZE)));
@@ -89,7 +98,7 @@ public final class RangeDeleteHandler {
     // The probe keeps the range unlocked unless the master responds.
     return commitQueue
         .probe()
-        .thenCompose(_ -> runLocked(region, request))
+        .thenCompose(_ -> runLocked(region, request, schemaCheck))
         .whenComplete((_, _) -> runningCount--);
   }
 
@@ -103,7 +112,7 @@ public final class RangeDeleteHandler {
   }
 
   private CompletableFuture<DeleteRangeResponse> runLocked(
-      Region region, DeleteRangeRequest request) {
+      Region region, DeleteRangeRequest request, Consumer<TableSchema> schemaCheck) {
     KeyRange range = getRange(request).intersect(region.getRange());
     region.getRangeLocks().lockWrites(range);
     return Futures.invoke(() -> flushRows(region, range))
@@ -118,7 +127,9 @@ public final class RangeDeleteHandler {
                     .setSizeEstimateBytes(sizeBytes)
                     .build())
         .thenCompose(
-            tombstone -> commitQueue.runExclusively(() -> commitOnce(region, request, tombstone)))
+            tombstone ->
+                commitQueue.runExclusively(
+                    () -> commitOnce(region, request, tombstone, schemaCheck)))
         .whenComplete((_, _) -> region.getRangeLocks().unlockWrites(range));
   }
 
@@ -141,10 +152,14 @@ public final class RangeDeleteHandler {
 
   /** Runs while no other commit is in flight, so the record shows every earlier attempt. */
   private CompletableFuture<DeleteRangeResponse> commitOnce(
-      Region region, DeleteRangeRequest request, RangeTombstone tombstone) {
+      Region region,
+      DeleteRangeRequest request,
+      RangeTombstone tombstone,
+      Consumer<TableSchema> schemaCheck) {
     if (!region.isServing() || isBeingDropped(region)) {
       return completedFuture(createRejection(Rejections.OFFLINE));
     }
+    schemaCheck.accept(host.getSchema(region.getTableId()));
     RegionRecord record = region.getRecord();
     for (RangeTombstone earlier : record.getRangeTombstonesList()) {
       if (earlier.getClientId() == request.getClientId()

@@ -55,12 +55,26 @@ public final class RowApplier {
    * {@link WouldBlockException} or {@code INVALID_ARGUMENT}, nothing has changed.
    */
   void applyEntry(Region region, TableSchema schema, RowEntryCursor entry, ReadContext context) {
+    applyEntry(region, schema, entry, /* isResolved= */ false, context);
+  }
+
+  /** {@code isResolved} tells that the entry has the form of the log, as a source's change does. */
+  void applyEntry(
+      Region region,
+      TableSchema schema,
+      RowEntryCursor entry,
+      boolean isResolved,
+      ReadContext context) {
     long lsn = host.log().getLastLsn() + 1;
     int entryOffset = logEntry.getLength();
     boolean isApplied = false;
     try {
       admitEntry(entry.getLength(), context);
-      resolver.writeResolvedEntry(entry, region, schema, context, logEntry);
+      if (isResolved) {
+        logEntry.writeBytes(entry.getArray(), entry.getOffset(), entry.getLength());
+      } else {
+        resolver.writeResolvedEntry(entry, region, schema, context, logEntry);
+      }
       if (schema.getChangeStreamId() != 0 && entry.getMutationsLength() > 0) {
         markAsChange(entryOffset, schema);
       }

@@ -49,6 +49,7 @@ public final class Workload {
   private final KeySpace keys;
   private final List<CompletableFuture<Void>> loops = new ArrayList<>();
   private @Nullable RecordingConsumer consumer;
+  private @Nullable ReplicaProbe replicaProbe;
   private boolean isStopped;
   private int settlingCount;
 
@@ -89,6 +90,21 @@ public final class Workload {
                       table, token, environment.getRandom(), keys.getKeyCount(), history);
               startLoop(environment, options.operationInterval(), consumer::readBatch);
             });
+  }
+
+  /**
+   * Starts to read and reshape a replica of the table, which {@link #auditTable} then compares with
+   * it. The checker needs the changes of {@link #startConsumer}.
+   */
+  public void startReplicaChecks(
+      Environment environment, RegionStoreClient client, String replicaName) {
+    replicaProbe = new ReplicaProbe(environment, client, replicaName, keys, history);
+    startLoop(environment, options.operationInterval(), replicaProbe::readRows);
+    ReplicaProbe probe = replicaProbe;
+    startLoop(
+        environment,
+        options.splitInterval().multipliedBy(2),
+        () -> runUnlessSettling(probe::changeLayout));
   }
 
   /** Starts splits, merges, moves, flushes, compactions and checks through {@code client}. */
@@ -162,6 +178,11 @@ public final class Workload {
         .scanRange(0, keyCount, false, Integer.MAX_VALUE, AUDIT_PAGE_SIZE)
         .thenCompose(_ -> table.scanRange(0, keyCount, true, Integer.MAX_VALUE, AUDIT_PAGE_SIZE))
         .thenCompose(_ -> consumer == null ? Futures.completedVoid() : consumer.auditStream())
+        .thenCompose(
+            _ ->
+                replicaProbe == null
+                    ? Futures.completedVoid()
+                    : replicaProbe.auditReplica(client.getAsyncTable(options.tableName())))
         .thenCompose(_ -> createAdmin(environment, client).checkSettled())
         .handle(
             (_, failure) -> {

@@ -58,6 +58,7 @@ final class ClusterRun {
   private final List<SimulatedProcess> clientProcesses = new ArrayList<>();
   private final List<LargeValueWorkload> largeValueWorkloads = new ArrayList<>();
   private final List<ChangeStreamWorkload> changeStreamWorkloads = new ArrayList<>();
+  private final List<ReplicationWorkload> replicationWorkloads = new ArrayList<>();
   private final Environment adminEnvironment;
   private final RegionStoreClient adminClient;
   private BiConsumer<Node, Failpoint> failpointListener = (_, _) -> {};
@@ -149,6 +150,11 @@ final class ClusterRun {
     changeStreamWorkloads.add(new ChangeStreamWorkload(cluster, clientProcesses));
   }
 
+  /** Adds a table with a replica in a second cluster. */
+  void startReplication() {
+    replicationWorkloads.add(new ReplicationWorkload(cluster));
+  }
+
   /** Adds snapshots, clones and undrops of the workload's table. */
   void startSnapshots() {
     workload.startSnapshots(adminEnvironment, adminClient, Duration.ofMillis(500));
@@ -186,11 +192,13 @@ final class ClusterRun {
     faults.stop();
     CompletableFuture<Void> workloadEnd = workload.stop();
     var changeStreamEnds = changeStreamWorkloads.stream().map(ChangeStreamWorkload::stop).toList();
+    var replicationEnds = replicationWorkloads.stream().map(ReplicationWorkload::stop).toList();
     var largeValueEnds = largeValueWorkloads.stream().map(LargeValueWorkload::stop).toList();
     awaitSettled();
     simulation.await(workloadEnd, TIMEOUT);
     simulation.await(Futures.awaitAll(largeValueEnds), TIMEOUT);
     simulation.await(Futures.awaitAll(changeStreamEnds), TIMEOUT);
+    simulation.await(Futures.awaitAll(replicationEnds), TIMEOUT);
     new GarbageInspector(cluster).awaitGarbageDrained();
 
     // The audit reads what is on the disks after all deletions, and nothing from any memory.
@@ -200,17 +208,22 @@ final class ClusterRun {
     simulation.await(workload.auditTable(adminEnvironment, adminClient), TIMEOUT);
     largeValueWorkloads.forEach(largeValues -> simulation.await(largeValues.auditRows(), TIMEOUT));
     changeStreamWorkloads.forEach(ChangeStreamWorkload::auditStream);
-    Verdict verdict =
-        HistoryChecker.checkHistory(
-            history.getEvents().stream().map(ClusterRun::removeOutageFindings).toList(),
-            cluster.getSettings());
-    assertThat(verdict.violations()).isEmpty();
+    replicationWorkloads.forEach(replication -> checkHistory(replication.auditReplica()));
+    Verdict verdict = checkHistory(history.getEvents());
     return new Result(
         faults.getInjectedCount(),
         splitCount,
         mergeCount,
         verdict.acknowledgedCount(),
         simulation.getTraceHash());
+  }
+
+  private Verdict checkHistory(List<Event> events) {
+    Verdict verdict =
+        HistoryChecker.checkHistory(
+            events.stream().map(ClusterRun::removeOutageFindings).toList(), cluster.getSettings());
+    assertThat(verdict.violations()).isEmpty();
+    return verdict;
   }
 
   private void startLoad() {

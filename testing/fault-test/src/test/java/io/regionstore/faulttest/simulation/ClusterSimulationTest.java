@@ -146,6 +146,13 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void replicatesUnderRandomFaultsOnBothSides() {
+    SeedRunner.runCases(
+        List.of(new Case("replication", Scenarios::runRandomFaultsWithReplica)),
+        Math.max(4, getRunShare(3)));
+  }
+
+  @Test
   void keepsInvariantsWithErasureCoding() {
     Map<String, String> settings =
         Map.of(

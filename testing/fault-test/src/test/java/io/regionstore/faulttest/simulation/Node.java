@@ -22,6 +22,7 @@ import io.regionstore.simulation.SimulatedProcess;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -46,11 +47,16 @@ public final class Node {
   private Duration clockOffset = Duration.ZERO;
 
   Node(
-      Simulation simulation, Role role, int index, Settings settings, StorageProvider objectStore) {
+      Simulation simulation,
+      String namePrefix,
+      Role role,
+      int index,
+      Settings settings,
+      StorageProvider objectStore) {
     this.objectStore = objectStore;
     this.simulation = simulation;
     this.role = role;
-    this.name = role.name().toLowerCase(Locale.ROOT).replace('_', '-') + "-" + index;
+    this.name = namePrefix + role.name().toLowerCase(Locale.ROOT).replace('_', '-') + "-" + index;
     this.settings = settings;
     this.bootClock = new SimulatedBootClock(simulation);
     this.disk = new SimulatedDisk(simulation.getRandom());
@@ -105,20 +111,22 @@ public final class Node {
     process.setClockOffset(clockOffset);
     process.setBootClock(bootClock);
     ProcessContext context = process.getContext();
+    List<ProcessContext> shardContexts =
+        role == Role.REGION_SERVER ? process.createShardContexts(getShardCount()) : List.of();
     Service newService =
         switch (role) {
           case FILE_SERVER -> new FileServer(ClusterBinding.bindContext(context), wrapDisk());
           case MASTER -> new Master(ClusterBinding.bindContext(context));
           case REGION_SERVER ->
               new ShardedRegionServer(
-                  process.createShardContexts(getShardCount()).stream()
-                      .map(ClusterBinding::bindContext)
-                      .toList());
+                  shardContexts.stream().map(ClusterBinding::bindContext).toList());
         };
     if (newService instanceof Master master) {
       master.setStorageProvider(objectStore);
+      master.setSourceTransport(context::transport);
     } else if (newService instanceof ShardedRegionServer server) {
       server.setStorageProvider(objectStore);
+      server.setSourceTransports(index -> shardContexts.get(index).transport());
     }
     service = newService;
     context

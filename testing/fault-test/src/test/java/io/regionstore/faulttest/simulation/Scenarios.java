@@ -300,4 +300,9 @@ public final class Scenarios {
     run.startChangeStream();
     scenario.accept(this);
   }
+
+  void runRandomFaultsWithReplica() {
+    run.startReplication();
+    runRandomFaults();
+  }
 }

@@ -1,7 +1,9 @@
 package io.regionstore.faulttest.simulation;
 
 import io.regionstore.client.ClientOptions;
+import io.regionstore.client.OperatorClient;
 import io.regionstore.client.RegionStoreClient;
+import io.regionstore.client.ReplicationEndpoint;
 import io.regionstore.coordination.DeploymentCheck;
 import io.regionstore.coordination.DeploymentRecord;
 import io.regionstore.coordination.ProcessContext;
@@ -17,6 +19,8 @@ import io.regionstore.rpc.ClusterTransport;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Setting;
 import io.regionstore.runtime.Settings;
+import io.regionstore.simulation.NetworkRule;
+import io.regionstore.simulation.SimulatedCoordination;
 import io.regionstore.simulation.SimulatedDisk.FailureMode;
 import io.regionstore.simulation.SimulatedProcess;
 import io.regionstore.simulation.Simulation;
@@ -27,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Every server role of the production code in one {@link Simulation}. The seed chooses the number
@@ -36,6 +41,8 @@ import java.util.Optional;
 public final class SimulatedCluster {
   private final Simulation simulation;
   private final Settings settings;
+  private final String namePrefix;
+  private final SimulatedCoordination coordination;
   private final SimulatedObjectStore objectStore = new SimulatedObjectStore();
   private final List<Node> nodes = new ArrayList<>();
   private Settings currentSettings;
@@ -47,19 +54,34 @@ public final class SimulatedCluster {
 
   public SimulatedCluster(
       Simulation simulation, Map<String, String> fixedSettings, int fileServerCount) {
+    this(simulation, /* namePrefix= */ "", fixedSettings, fileServerCount);
+  }
+
+  /** A cluster with a {@code namePrefix} is a further one, with a coordination store of its own. */
+  public SimulatedCluster(
+      Simulation simulation,
+      String namePrefix,
+      Map<String, String> fixedSettings,
+      int fileServerCount) {
     this.simulation = simulation;
+    this.namePrefix = namePrefix;
+    coordination =
+        namePrefix.isEmpty()
+            ? simulation.getCoordination()
+            : simulation.addCoordination(namePrefix);
     var values = new HashMap<>(chooseSettings().values());
     values.putAll(fixedSettings);
     this.currentSettings = new Settings(values);
     this.settings = Settings.createView(() -> currentSettings);
     simulation.getNetwork().setLatency(Duration.ofNanos(choose(30_000, 100_000, 1_000_000)));
-    simulation.getCoordination().setLatency(Duration.ofNanos(choose(200_000, 2_000_000)));
+    coordination.setLatency(Duration.ofNanos(choose(200_000, 2_000_000)));
     // A real store creates this record with its first session.
-    simulation
-        .getCoordination()
-        .createRecord(
-            DeploymentCheck.PATH,
-            DeploymentRecord.newBuilder().setDeploymentId(1).build().toByteArray());
+    coordination.createRecord(
+        DeploymentCheck.PATH,
+        DeploymentRecord.newBuilder()
+            .setDeploymentId(1L + namePrefix.length())
+            .build()
+            .toByteArray());
     addNodes(Role.FILE_SERVER, fileServerCount);
     addNodes(Role.MASTER, 2);
     addNodes(Role.REGION_SERVER, choose(2, 3, 4));
@@ -120,7 +142,8 @@ public final class SimulatedCluster {
   }
 
   public void addNode(Role role) {
-    nodes.add(new Node(simulation, role, getNodes(role).size() + 1, settings, objectStore));
+    nodes.add(
+        new Node(simulation, namePrefix, role, getNodes(role).size() + 1, settings, objectStore));
     nodes.getLast().start();
   }
 
@@ -131,8 +154,7 @@ public final class SimulatedCluster {
   /** Returns the node that has claimed the newest term, or the first master before any has. */
   public Node getActiveMaster() {
     String name =
-        simulation
-            .getCoordination()
+        coordination
             .read("/master")
             .map(stored -> StoredMessages.parse(MasterRecord.parser(), stored.value(), "/master"))
             .map(MasterRecord::getName)
@@ -142,7 +164,7 @@ public final class SimulatedCluster {
 
   /** Starts a process with no server role. */
   public SimulatedProcess startClientProcess(String name) {
-    return simulation.startProcess(name, settings);
+    return simulation.startProcess(namePrefix + name, settings);
   }
 
   public RegionStoreClient createClient(SimulatedProcess process) {
@@ -153,26 +175,35 @@ public final class SimulatedCluster {
   public Transport createClientTransport(String processName) {
     var transport = new ClusterTransport(startClientProcess(processName).getContext().transport());
     transport.adoptClusterId(
-        DeploymentCheck.parseRecord(
-                simulation.getCoordination().read(DeploymentCheck.PATH).orElseThrow())
+        DeploymentCheck.parseRecord(coordination.read(DeploymentCheck.PATH).orElseThrow())
             .getDeploymentId());
     return transport;
   }
 
+  public List<Address> listSeeds() {
+    return nodes.stream()
+        .filter(node -> node.getRole() != Role.FILE_SERVER)
+        .map(Node::getAddress)
+        .toList();
+  }
+
+  /** Starts a client process, and returns {@code tableName} as one side of a replication. */
+  public ReplicationEndpoint createEndpoint(String processName, String tableName) {
+    return new ReplicationEndpoint(
+        OperatorClient.fromClient(createClient(startClientProcess(processName))),
+        listSeeds(),
+        tableName);
+  }
+
   private RegionStoreClient connectClient(ProcessContext context) {
-    List<Address> seeds =
-        nodes.stream()
-            .filter(node -> node.getRole() != Role.FILE_SERVER)
-            .map(Node::getAddress)
-            .toList();
     return RegionStoreClient.create(
-        context.environment(), context.transport(), ClientOptions.forSeeds(seeds));
+        context.environment(), context.transport(), ClientOptions.forSeeds(listSeeds()));
   }
 
   /** Ends every fault. Dead processes restart with the disks that they have. */
   public void healAll() {
     simulation.getNetwork().healAll();
-    simulation.getCoordination().healAll();
+    coordination.healAll();
     for (Node node : nodes) {
       node.getDisk().removeCapacityLimit();
       node.getDisk().setFailureMode(FailureMode.NONE);
@@ -196,7 +227,7 @@ public final class SimulatedCluster {
 
   private void addNodes(Role role, int count) {
     for (int index = 1; index <= count; index++) {
-      nodes.add(new Node(simulation, role, index, settings, objectStore));
+      nodes.add(new Node(simulation, namePrefix, role, index, settings, objectStore));
     }
   }
 
@@ -217,5 +248,20 @@ public final class SimulatedCluster {
         .withValue(StorageSettings.SCAN_PAGE_SIZE, choose("512B", "256KiB"))
         .withValue(MasterSettings.UNDO_PERIOD, "10s")
         .withValue(MasterSettings.GARBAGE_DELAY, choose("0s", "100ms", "2s"));
+  }
+
+  /** Selects the messages between the servers of this cluster and those of {@code other}. */
+  public Predicate<NetworkRule.Message> matchMessagesWith(SimulatedCluster other) {
+    return message ->
+        (hasServer(message.source()) && other.hasServer(message.destination()))
+            || (other.hasServer(message.source()) && hasServer(message.destination()));
+  }
+
+  public NetworkRule partitionFrom(SimulatedCluster other) {
+    return simulation.getNetwork().dropMessages(matchMessagesWith(other));
+  }
+
+  private boolean hasServer(Address address) {
+    return nodes.stream().anyMatch(node -> node.getAddress().host().equals(address.host()));
   }
 }

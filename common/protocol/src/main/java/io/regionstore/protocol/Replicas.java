@@ -1,0 +1,89 @@
+package io.regionstore.protocol;
+
+import com.google.protobuf.ByteString;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Functions on the schemas and region records of replicas. See journal/replication.md. */
+public final class Replicas {
+  private Replicas() {}
+
+  /** Returns whether the table takes changes from a source. */
+  public static boolean isFollowing(TableSchema schema) {
+    return schema.hasReplicaSource() && !schema.getReplicaSource().getIsStopped();
+  }
+
+  /** Throws {@code INVALID_ARGUMENT} if the table is a replica. */
+  public static void checkWritable(TableSchema schema) {
+    if (schema.hasReplicaSource()) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          "table '%s' is a read-only replica: change its source, or run 'replication promote'"
+              .formatted(schema.getName()));
+    }
+  }
+
+  public static boolean hasTarget(TableSchema schema, long replicationId) {
+    return schema.getReplicaTargetsList().stream()
+        .anyMatch(target -> target.getReplicationId() == replicationId);
+  }
+
+  /** Returns the schema of a writable table that takes part in no replication. */
+  public static TableSchema.Builder clearReplication(TableSchema schema) {
+    return schema.toBuilder().clearReplicaSource().clearPromotedSource().clearReplicaTargets();
+  }
+
+  /** Returns {@code segment} for the keys of {@code range}, which overlaps it. */
+  public static ReplicaSegment narrowSegment(ReplicaSegment segment, KeyRange range) {
+    return segment.toBuilder()
+        .setCursor(ChangeCursors.narrowCursor(segment.getCursor(), range))
+        .build();
+  }
+
+  /** Returns the parts of the record's segments that lie in its range. */
+  public static List<ReplicaSegment> narrowSegments(RegionRecord record) {
+    KeyRange range = KeyRange.of(record);
+    return record.getReplicaSegmentsList().stream()
+        .filter(segment -> range.overlaps(KeyRange.of(segment.getCursor())))
+        .map(segment -> narrowSegment(segment, range))
+        .toList();
+  }
+
+  /** Returns segments that cover the record's range exactly. */
+  public static List<ReplicaSegment> listSegments(RegionRecord record) {
+    var segments = new ArrayList<ReplicaSegment>();
+    ByteString nextKey = record.getStartKey();
+    for (ReplicaSegment segment : record.getReplicaSegmentsList()) {
+      if (!segment.getCursor().getStartKey().equals(nextKey)) {
+        segments.add(createEmptySegment(new KeyRange(nextKey, segment.getCursor().getStartKey())));
+      }
+      segments.add(segment);
+      nextKey = segment.getCursor().getEndKey();
+    }
+    if (segments.isEmpty() || !nextKey.equals(record.getEndKey())) {
+      segments.add(createEmptySegment(new KeyRange(nextKey, record.getEndKey())));
+    }
+    return segments;
+  }
+
+  /** Returns 0 for a segment that has never been synchronized. */
+  public static long computeLagMicros(ReplicaSegment segment, long nowMicros) {
+    long timeMicros = segment.getSynchronizedTimeMicros();
+    return timeMicros == 0 ? 0 : Math.max(0, nowMicros - timeMicros);
+  }
+
+  /** Returns a cursor that copies every row of {@code range}. */
+  public static ChangeCursor createCopyCursor(KeyRange range) {
+    return ChangeCursor.newBuilder()
+        .setStartKey(range.start())
+        .setEndKey(range.end())
+        .setCopyKey(range.start())
+        .build();
+  }
+
+  private static ReplicaSegment createEmptySegment(KeyRange range) {
+    return ReplicaSegment.newBuilder().setCursor(createCopyCursor(range)).build();
+  }
+}

@@ -1,0 +1,105 @@
+package io.regionstore.master.replication;
+
+import static io.regionstore.runtime.StoreException.checkArgument;
+
+import io.regionstore.client.ClientOptions;
+import io.regionstore.master.backup.RestoreRules;
+import io.regionstore.master.table.SchemaRules;
+import io.regionstore.protocol.Limits;
+import io.regionstore.protocol.ReplicaSource;
+import io.regionstore.protocol.ReplicaTarget;
+import io.regionstore.protocol.TableSchema;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/** The transitions of the schemas of sources and replicas, as pure functions. */
+final class ReplicaSchemas {
+  /**
+   * How long a replica can be cut off before it needs a new copy, unless the table sets a
+   * retention.
+   */
+  private static final Duration DEFAULT_CHANGE_RETENTION = Duration.ofDays(1);
+
+  private static final int MAX_TARGET_COUNT = 8;
+  private static final int MAX_ENDPOINT_BYTES = 16 << 10;
+
+  private ReplicaSchemas() {}
+
+  static void addTarget(TableSchema.Builder schema, ReplicaTarget target) {
+    checkEndpoint(
+        target.getReplicationId(),
+        target.getSeedsList(),
+        target.getTableName(),
+        target.getSerializedSize());
+    removeTargets(
+        schema,
+        other ->
+            other.getTableName().equals(target.getTableName())
+                && other.getSeedsList().equals(target.getSeedsList()));
+    checkArgument(
+        schema.getReplicaTargetsCount() < MAX_TARGET_COUNT,
+        "a table may have at most " + MAX_TARGET_COUNT + " replicas");
+    schema.addReplicaTargets(target);
+    if (schema.getChangeStreamId() == 0) {
+      SchemaRules.setChangeRetention(
+          schema, TimeUnit.MICROSECONDS.convert(DEFAULT_CHANGE_RETENTION));
+    }
+  }
+
+  static void removeTargets(TableSchema.Builder schema, Predicate<ReplicaTarget> isRemoved) {
+    List<ReplicaTarget> keptTargets =
+        schema.getReplicaTargetsList().stream().filter(isRemoved.negate()).toList();
+    schema.clearReplicaTargets().addAllReplicaTargets(keptTargets);
+  }
+
+  /** {@code requested} is the source's schema, with the replica's name and its source. */
+  static TableSchema createReplicaSchema(TableSchema requested) {
+    ReplicaSource source = requested.getReplicaSource();
+    checkEndpoint(
+        source.getReplicationId(),
+        source.getSeedsList(),
+        source.getTableName(),
+        source.getSerializedSize());
+    TableSchema.Builder schema =
+        TableSchema.newBuilder()
+            .setName(requested.getName())
+            .setVersion(1)
+            .setReplicaSource(source);
+    adoptSourceSchema(schema, requested);
+    return schema.build();
+  }
+
+  /**
+   * With the source's family ids and retired rules, its logged mutations have the same effect in
+   * the replica. Until now, the replica may have erased cells under an age limit that the source
+   * has relaxed.
+   */
+  static void adoptSourceSchema(TableSchema.Builder schema, TableSchema source) {
+    RestoreRules.checkSchema(source.toBuilder().clearPendingSchemaChange().build());
+    checkArgument(source.getChangeRetentionMicros() != 0, "the source has no change stream");
+    boolean needsCopy = SchemaRules.relaxesAgeLimit(schema.build(), source);
+    schema
+        .clearFamilies()
+        .addAllFamilies(source.getFamiliesList())
+        .setLastFamilyId(source.getLastFamilyId())
+        .clearRetiredRules()
+        .addAllRetiredRules(source.getRetiredRulesList())
+        .setMaxRegionSizeBytes(source.getMaxRegionSizeBytes())
+        .setSeriesPrefixLength(source.getSeriesPrefixLength())
+        .setHasMillisecondTimestamps(source.getHasMillisecondTimestamps())
+        .getReplicaSourceBuilder()
+        .setSchemaVersion(source.getVersion())
+        .setCopyGeneration(schema.getReplicaSource().getCopyGeneration() + (needsCopy ? 1 : 0));
+    SchemaRules.setChangeRetention(schema, source.getChangeRetentionMicros());
+  }
+
+  private static void checkEndpoint(
+      long replicationId, List<String> seeds, String tableName, int sizeBytes) {
+    checkArgument(replicationId != 0, "the replication id is 0");
+    Limits.checkLength("list of seeds", sizeBytes, MAX_ENDPOINT_BYTES);
+    var _ = ClientOptions.forSeeds(String.join(",", seeds));
+    SchemaRules.checkTableName(tableName);
+  }
+}

@@ -1,0 +1,112 @@
+package io.regionstore.master.replication;
+
+import static io.regionstore.runtime.StoreException.checkArgument;
+
+import io.regionstore.master.store.MetadataState;
+import io.regionstore.master.store.MetadataStore;
+import io.regionstore.master.table.SchemaRules;
+import io.regionstore.master.table.TableAdmin;
+import io.regionstore.protocol.AddReplicaRequest;
+import io.regionstore.protocol.CreateTableRequest;
+import io.regionstore.protocol.DropReplicationRequest;
+import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.PromoteReplicaRequest;
+import io.regionstore.protocol.ReplicationStatus;
+import io.regionstore.protocol.TableSchema;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+
+/** Starts and ends replications, on the source's side and on the target's. */
+public final class ReplicationAdmin {
+  private final MetadataStore store;
+  private final TableAdmin tableAdmin;
+  private final ReplicationMonitor monitor;
+
+  public ReplicationAdmin(MetadataStore store, TableAdmin tableAdmin, ReplicationMonitor monitor) {
+    this.store = store;
+    this.tableAdmin = tableAdmin;
+    this.monitor = monitor;
+  }
+
+  public CompletableFuture<TableSchema> addReplica(AddReplicaRequest request) {
+    return tableAdmin.updateSchema(
+        request.getTableName(), schema -> ReplicaSchemas.addTarget(schema, request.getTarget()));
+  }
+
+  public CompletableFuture<TableSchema> createReplica(CreateTableRequest request) {
+    SchemaRules.checkTableName(request.getSchema().getName());
+    return tableAdmin.createTable(request, ReplicaSchemas.createReplicaSchema(request.getSchema()));
+  }
+
+  /** A replica stays read-only. A table without a replication is unchanged. */
+  public CompletableFuture<Empty> dropReplication(DropReplicationRequest request) {
+    LongPredicate isSelected =
+        id -> request.getReplicationId() == 0 || id == request.getReplicationId();
+    return tableAdmin
+        .updateSchema(
+            request.getTableName(),
+            schema -> {
+              ReplicaSchemas.removeTargets(
+                  schema, target -> isSelected.test(target.getReplicationId()));
+              if (schema.hasReplicaSource()
+                  && isSelected.test(schema.getReplicaSource().getReplicationId())) {
+                schema.getReplicaSourceBuilder().setIsStopped(true);
+              }
+              if (isSelected.test(schema.getPromotedSource().getReplicationId())) {
+                schema.clearPromotedSource();
+              }
+            })
+        .thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  /**
+   * First stops the replica, and only then makes it writable. So no server that could still apply a
+   * change of the source can get a region that a client has written. It needs no call to the
+   * source.
+   */
+  public CompletableFuture<ReplicationStatus> promoteReplica(PromoteReplicaRequest request) {
+    String tableName = request.getTableName();
+    return tableAdmin
+        .updateSchema(tableName, schema -> stopReplica(schema, request.getAllowsIncomplete()))
+        .thenCompose(
+            stopped ->
+                monitor
+                    .requestCheckpoints(stopped.getTableId())
+                    .thenCompose(
+                        _ ->
+                            tableAdmin.updateSchema(
+                                tableName, schema -> makeWritable(schema, stopped.getTableId()))))
+        .thenApply(monitor::describeReplica);
+  }
+
+  private void stopReplica(TableSchema.Builder schema, boolean allowsIncomplete) {
+    if (!schema.hasPromotedSource()) {
+      checkArgument(
+          schema.hasReplicaSource(),
+          "table '%s' is no replica: run this command on the target cluster"
+              .formatted(schema.getName()));
+      checkArgument(
+          allowsIncomplete || findCompletePosition(schema.getTableId()) > 0,
+          "the first copy of table '%s' has not ended, so it lacks rows of any age: wait, or pass --allow-incomplete"
+              .formatted(schema.getName()));
+      schema.getReplicaSourceBuilder().setIsStopped(true);
+    }
+  }
+
+  private void makeWritable(TableSchema.Builder schema, long expectedTableId) {
+    if (schema.getTableId() != expectedTableId) {
+      throw MetadataState.createDroppedTableError(expectedTableId);
+    }
+    if (schema.hasReplicaSource()) {
+      schema
+          .setPromotedSource(
+              schema.getReplicaSource().toBuilder()
+                  .setCompletePosition(findCompletePosition(expectedTableId)))
+          .clearReplicaSource();
+    }
+  }
+
+  private long findCompletePosition(long tableId) {
+    return ReplicationMonitor.findCompletePosition(store.getState().getTableRegions(tableId));
+  }
+}

@@ -1,0 +1,59 @@
+package io.regionstore.region.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import io.regionstore.client.ClientOptions;
+import io.regionstore.client.OperatorClient;
+import io.regionstore.client.RegionStoreClient;
+import io.regionstore.protocol.ReplicaSource;
+import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.Environment;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One client for the source of each replica. Owned by the event loop. */
+public final class SourceClients {
+  /** After this long, an unreachable source becomes an error in the status. Attempts continue. */
+  private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Environment environment;
+  private final Supplier<Transport> transportFactory;
+  private final Map<Long, OperatorClient> clientsByReplicationId = new HashMap<>();
+  private @Nullable Transport transport;
+
+  /** {@code transportFactory} is called on first use, and again if it has thrown. */
+  public SourceClients(Environment environment, Supplier<Transport> transportFactory) {
+    this.environment = environment;
+    this.transportFactory = transportFactory;
+  }
+
+  public OperatorClient getClient(ReplicaSource source) {
+    if (transport == null) {
+      transport = transportFactory.get();
+    }
+    Transport sharedTransport = transport;
+    return clientsByReplicationId.computeIfAbsent(
+        source.getReplicationId(),
+        _ ->
+            OperatorClient.fromClient(
+                RegionStoreClient.create(
+                    environment,
+                    sharedTransport,
+                    ClientOptions.forSeeds(String.join(",", source.getSeedsList()))
+                        .withOperationTimeout(OPERATION_TIMEOUT))));
+  }
+
+  /** Closes the clients of all other replications. */
+  public void retainClients(Set<Long> replicationIds) {
+    for (long replicationId : List.copyOf(clientsByReplicationId.keySet())) {
+      if (!replicationIds.contains(replicationId)) {
+        requireNonNull(clientsByReplicationId.remove(replicationId)).close();
+      }
+    }
+  }
+}

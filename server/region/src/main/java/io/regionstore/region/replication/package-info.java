@@ -1,0 +1,5 @@
+/** Keeps the hosted regions of replicas up to date with their sources. */
+@NullMarked
+package io.regionstore.region.replication;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,245 @@
+package io.regionstore.faulttest.simulation.request;
+
+import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
+import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.client.ReplicationEndpoint;
+import io.regionstore.client.Retention;
+import io.regionstore.client.RowMutation;
+import io.regionstore.client.Scan;
+import io.regionstore.client.Selection;
+import io.regionstore.client.TableChange;
+import io.regionstore.faulttest.simulation.ScriptedCluster;
+import io.regionstore.faulttest.simulation.SimulatedCluster;
+import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.PromoteReplicaRequest;
+import io.regionstore.protocol.ReplicationMethods;
+import io.regionstore.protocol.ReplicationStatus;
+import io.regionstore.protocol.ReplicationStatus.State;
+import io.regionstore.simulation.NetworkRule;
+import io.regionstore.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** {@code ReplicationWorkload} covers splits, merges, moves and faults. */
+class ReplicationTest {
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(3);
+
+  private final ScriptedCluster source =
+      new ScriptedCluster(1, ScriptedCluster.defineTable(), Map.of());
+  private final Simulation simulation = source.simulation;
+  private final ScriptedCluster target =
+      new ScriptedCluster(new SimulatedCluster(simulation, "remote-", Map.of(), 3));
+  private final ReplicationEndpoint sourceEndpoint =
+      source.cluster.createEndpoint("operator", TABLE);
+  private final ReplicationEndpoint targetEndpoint =
+      target.cluster.createEndpoint("operator", TABLE);
+
+  @Test
+  void copiesExistingRowsAndFollowsEachKindOfChange() {
+    IntStream.range(100, 400).forEach(index -> source.put("key-" + index, "old"));
+    source.splitAt("key-250");
+    assertThat(createReplica()).isEqualTo(1);
+    source.put("key-100", "new");
+    source.await(source.table.increment("counter", FAMILY, "q", 5));
+    source.await(source.table.deleteRow("key-101"));
+    source.await(source.table.deleteRange("key-200", "key-300"));
+
+    assertEqualTables();
+    assertThat(target.get("key-100")).contains("new");
+    assertThat(source.await(sourceEndpoint.createReplica(targetEndpoint, 2))).isEqualTo(1);
+    assertThat(List.of(getStatus(sourceEndpoint), getStatus(targetEndpoint)))
+        .allSatisfy(status -> assertThat(status.getState()).isEqualTo(State.FOLLOWING))
+        .allSatisfy(status -> assertThat(status.getLagMicros()).isBetween(1L, 1_000_000L));
+  }
+
+  @Test
+  void rejectsChangesOfReplica() {
+    createReplica();
+    target.assertRejected(target.table.put("a", FAMILY, "q", "1"), "read-only replica");
+    target.assertRejected(target.table.increment("a", FAMILY, "q", 1), "read-only replica");
+    target.assertRejected(target.table.deleteRange("a", "b"), "read-only replica");
+    target.assertRejected(
+        target.admin.alterTable(TABLE, List.of(new TableChange.DropFamily(FAMILY))),
+        "read-only replica");
+    source.assertRejected(
+        source.admin.alterTable(TABLE, List.of(new TableChange.SetChangeRetention(Duration.ZERO))),
+        "replication drop");
+
+    target.await(target.admin.dropTable(TABLE));
+    target.await(target.admin.undropTable(TABLE));
+    target.put("a", "1");
+    assertThat(
+            simulation.awaitFailure(sourceEndpoint.createReplica(targetEndpoint, 2), SETTLING_TIME))
+        .hasMessageContaining("already has a table");
+  }
+
+  @Test
+  void followsSchemaChangesAcrossPartition() {
+    createReplica();
+    source.put("a", "1");
+    assertEqualTables();
+    NetworkRule partition = source.cluster.partitionFrom(target.cluster);
+    source.put("a", "2");
+    alterSource(new TableChange.SetRetention(FAMILY, Retention.keepVersions(3)));
+    alterSource(new TableChange.AddFamily("dropped", Retention.KEEP_ALL));
+    source.await(source.table.put("a", "dropped", "q", "x"));
+    alterSource(new TableChange.DropFamily("dropped"));
+    alterSource(new TableChange.AddFamily("g", Retention.KEEP_ALL));
+    source.put("a", "3");
+    source.await(source.table.put("b", "g", "q", "4"));
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(List.of(getStatus(sourceEndpoint), getStatus(targetEndpoint)))
+        .allSatisfy(status -> assertThat(status.getState()).isEqualTo(State.FAILING))
+        .allSatisfy(status -> assertThat(status.getLagMicros()).isGreaterThan(25_000_000));
+
+    partition.remove();
+    simulation.runFor(Duration.ofSeconds(10));
+    assertEqualTables();
+    assertThat(target.readVersions("a")).containsExactly("3", "2");
+  }
+
+  @Test
+  void copiesAgainAfterAgeLimitIsRelaxed() {
+    alterSource(new TableChange.SetRetention(FAMILY, Retention.keepFor(Duration.ofSeconds(20))));
+    createReplica();
+    source.put("a", "1");
+    assertEqualTables();
+    NetworkRule partition = source.cluster.partitionFrom(target.cluster);
+    alterSource(new TableChange.SetRetention(FAMILY, Retention.KEEP_ALL));
+    simulation.runFor(Duration.ofSeconds(30));
+    target.await(target.admin.compactTable(TABLE));
+
+    partition.remove();
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(target.get("a")).contains("1");
+  }
+
+  @Test
+  void copiesAgainAfterPartitionOutlastsRetention() {
+    alterSource(new TableChange.SetChangeRetention(Duration.ofMinutes(1)));
+    createReplica();
+    List.of("deleted", "kept", "replaced").forEach(key -> source.put(key, "old"));
+    assertEqualTables();
+    NetworkRule partition = source.cluster.partitionFrom(target.cluster);
+    source.await(source.table.deleteRow("deleted"));
+    source.await(
+        source.table.mutate(
+            RowMutation.create("replaced").deleteRow().setCell(FAMILY, "other", "new")));
+    source.await(source.admin.flushTable(TABLE));
+    simulation.runFor(Duration.ofSeconds(80));
+    assertThat(target.scanValues(TABLE)).containsExactly("old", "old", "old");
+
+    partition.remove();
+    simulation.runFor(Duration.ofSeconds(10));
+    assertEqualTables();
+    assertThat(target.scanValues(TABLE)).containsExactly("old", "new");
+  }
+
+  @Test
+  void promotesWithoutSourceAndReplicatesBack() {
+    createReplica();
+    source.put("a", "replicated");
+    assertEqualTables();
+    long writeMicros =
+        source.await(source.table.get("a")).orElseThrow().getCells().getFirst().timestampMicros();
+    NetworkRule partition = source.cluster.partitionFrom(target.cluster);
+    source.put("lost", "lost");
+    long lostMicros =
+        source
+            .await(source.table.get("lost"))
+            .orElseThrow()
+            .getCells()
+            .getFirst()
+            .timestampMicros();
+
+    ReplicationStatus promoted = source.await(promoteTable(targetEndpoint));
+    assertThat(promoted.getCompletePosition()).isBetween(writeMicros, lostMicros - 1);
+    assertThat(source.await(promoteTable(targetEndpoint))).isEqualTo(promoted);
+    target.put("a", "promoted");
+    partition.remove();
+    source.put("a", "barred");
+    simulation.runFor(Duration.ofSeconds(15));
+    assertThat(target.scanValues(TABLE)).containsExactly("promoted");
+    assertThat(getStatus(sourceEndpoint).getState()).isEqualTo(State.PROMOTED);
+
+    source.await(source.admin.dropTable(TABLE));
+    source.await(targetEndpoint.createReplica(sourceEndpoint, 2));
+    simulation.runFor(SETTLING_TIME);
+    source.await(promoteTable(sourceEndpoint));
+    source.put("b", "back");
+    assertThat(source.scanValues(TABLE)).containsExactly("promoted", "back");
+  }
+
+  @Test
+  void refusesToPromoteBeforeFirstCopyEnds() {
+    source.put("a", "1");
+    NetworkRule partition = source.cluster.partitionFrom(target.cluster);
+    createReplica();
+    target.assertRejected(promoteTable(targetEndpoint), "has not ended");
+    source.assertRejected(promoteTable(sourceEndpoint), "is no replica");
+    partition.remove();
+    simulation.runFor(Duration.ofSeconds(10));
+    assertEqualTables();
+  }
+
+  @Test
+  void followsNoOtherTableOfSameName() {
+    createReplica();
+    source.put("a", "1");
+    assertEqualTables();
+    source.await(source.admin.dropTable(TABLE));
+    source.await(
+        source.admin.createTable(
+            ScriptedCluster.defineTable().withChangeRetention(Duration.ofDays(1))));
+    source.put("a", "2");
+    simulation.runFor(SETTLING_TIME);
+    assertThat(target.get("a")).contains("1");
+    assertThat(getStatus(targetEndpoint).getError()).contains("no longer has this replica");
+  }
+
+  private long createReplica() {
+    return source.await(sourceEndpoint.createReplica(targetEndpoint, 1));
+  }
+
+  private void alterSource(TableChange change) {
+    source.await(source.admin.alterTable(TABLE, List.of(change)));
+  }
+
+  private static CompletableFuture<ReplicationStatus> promoteTable(ReplicationEndpoint endpoint) {
+    return endpoint
+        .client()
+        .callMaster(
+            ReplicationMethods.PROMOTE_REPLICA,
+            PromoteReplicaRequest.newBuilder().setTableName(TABLE).build(),
+            true);
+  }
+
+  private ReplicationStatus getStatus(ReplicationEndpoint endpoint) {
+    return source
+        .await(
+            endpoint
+                .client()
+                .callMaster(
+                    ReplicationMethods.LIST_REPLICATIONS, Empty.getDefaultInstance(), false))
+        .getReplications(0);
+  }
+
+  private void assertEqualTables() {
+    simulation.runFor(SETTLING_TIME);
+    assertThat(describeRows(target)).isNotEmpty().isEqualTo(describeRows(source));
+  }
+
+  private static List<String> describeRows(ScriptedCluster script) {
+    return script
+        .await(script.table.scanToList(Scan.ALL.withSelection(Selection.NEWEST.withAllVersions())))
+        .stream()
+        .flatMap(row -> row.getCells().stream().map(cell -> row.getKeyAsString() + " " + cell))
+        .toList();
+  }
+}
