@@ -94,3 +94,16 @@ tests:
         eval_time: 5m
         exp_samples:
           - {labels: '{alertname="RegionstoreClockStepUnconfirmed"}', value: 1}
+  - name: a lagging or failing replication raises a warning after 2 minutes
+    interval: 1m
+    input_series:
+      - {series: 'regionstore_replication_lag_seconds{table="a"}', values: 61x2}
+      - {series: 'regionstore_replication_lag_seconds{table="b"}', values: 1x2}
+      - {series: 'regionstore_replication_failing{table="b"}', values: 0x2}
+      - {series: 'regionstore_replication_failing{table="c"}', values: 1x2}
+    promql_expr_test:
+      - expr: count by (table) (ALERTS{alertstate="firing",alertname="RegionstoreReplicationLag"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{table="a"}', value: 1}
+          - {labels: '{table="c"}', value: 1}

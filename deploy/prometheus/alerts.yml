@@ -15,6 +15,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Over half of the table {{ $labels.table }} has awaited compaction for an hour"
+      - alert: RegionstoreReplicationLag
+        expr: regionstore_replication_lag_seconds > 60 or regionstore_replication_failing == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The replication of the table {{ $labels.table }} is failing, or lags by over a minute"
       - alert: RegionstoreUnderReplicated
         expr: regionstore_under_replicated_files > 0
         for: 10m

@@ -157,7 +157,14 @@ final class ActiveMaster {
     regionLister = new RegionLister(store, metadataRegion, monitor);
     statusCollector =
         new StatusCollector(
-            term, store.getState(), monitor, clock, splitResolver, fileService, repairer);
+            term,
+            store.getState(),
+            monitor,
+            clock,
+            splitResolver,
+            fileService,
+            repairer,
+            replications);
     checker =
         new ConsistencyChecker(
             term, stores, recovery, splitResolver, merges, fileService, logService, repairer);

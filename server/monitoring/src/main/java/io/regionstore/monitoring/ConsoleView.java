@@ -47,9 +47,25 @@ record ConsoleView(
           List.of(),
           Optional.empty(),
           GrowthRestriction.NO_RESTRICTION,
+          List.of(),
           List.of());
 
-  record TableView(String name, Totals totals) {}
+  record TableView(String name, Totals totals, List<ReplicationView> replications) {}
+
+  /** {@code lagSeconds} is null until the first copy ends. */
+  record ReplicationView(boolean isSource, String state, @Nullable Double lagSeconds) {
+    static List<ReplicationView> listForTable(ClusterStatusView snapshot, String tableName) {
+      return snapshot.replications().stream()
+          .filter(status -> status.getTableName().equals(tableName))
+          .map(
+              status ->
+                  new ReplicationView(
+                      status.getIsSource(),
+                      status.getState().name(),
+                      status.hasLagMicros() ? status.getLagMicros() / 1e6 : null))
+          .toList();
+    }
+  }
 
   record FileHealthView(
       int fileCount,
@@ -82,7 +98,12 @@ record ConsoleView(
     Totals totals = report.getClusterTotals();
     List<TableView> tables =
         report.getRowsByTableName().entrySet().stream()
-            .map(table -> new TableView(table.getKey(), Totals.sumRows(table.getValue())))
+            .map(
+                table ->
+                    new TableView(
+                        table.getKey(),
+                        Totals.sumRows(table.getValue()),
+                        ReplicationView.listForTable(snapshot, table.getKey())))
             .toList();
     String tableName =
         !query.tableName().isEmpty()

@@ -5,7 +5,9 @@ import io.regionstore.fileservice.FileServerSummary;
 import io.regionstore.master.status.ClusterStatusView;
 import io.regionstore.protocol.NodeRole;
 import io.regionstore.protocol.NodeSummary;
+import io.regionstore.protocol.ReplicationStatus;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,6 +19,7 @@ final class HealthCheck {
   private static final int WRITE_QUORUM_DOMAIN_COUNT = 2;
   private static final Duration MAX_LOG_STALL = Duration.ofSeconds(1);
   private static final Duration MAX_SPLIT_AGE = Duration.ofSeconds(30);
+  private static final Duration MAX_REPLICATION_LAG = Duration.ofMinutes(1);
 
   /** In ascending order of severity. */
   enum Level {
@@ -119,6 +122,21 @@ final class HealthCheck {
       case NO_RESTRICTION, UNRECOGNIZED -> {}
     }
     snapshot.clockWarnings().forEach(warning -> addCause(Level.DEGRADED, warning));
+    for (ReplicationStatus status : snapshot.replications()) {
+      Duration lag = Duration.of(status.getLagMicros(), ChronoUnit.MICROS);
+      if (status.getState() == ReplicationStatus.State.FAILING) {
+        addCause(
+            Level.DEGRADED,
+            "the replication of table '%s' is failing: %s"
+                .formatted(status.getTableName(), status.getError()));
+      } else if (status.getState() != ReplicationStatus.State.STOPPED
+          && lag.compareTo(MAX_REPLICATION_LAG) > 0) {
+        addCause(
+            Level.DEGRADED,
+            "the replication of table '%s' lags by %d s"
+                .formatted(status.getTableName(), lag.toSeconds()));
+      }
+    }
     snapshot.fileHealth().ifPresent(this::checkFiles);
     checkFileServers(snapshot, FileServerSummary.State.UNREACHABLE, "the master cannot reach");
     checkFileServers(snapshot, FileServerSummary.State.DISK_FAILED, "the disk has failed on");

@@ -38,9 +38,12 @@ const SIZE_COLUMN = defineTotalsColumn("Size", "sizeBytes", formatBytes);
 const LOAD_COLUMN = defineTotalsColumn("Rows/s", "rowsPerSecond", formatCount);
 const DEBT_COLUMN = defineTotalsColumn("Reference debt", "referenceBytes", formatBytes);
 
+const formatReplication = ({ isSource, state, lagSeconds }) =>
+  `${isSource ? "source" : "replica"}, ${formatEnum(state)}${lagSeconds === null ? "" : `, lag ${lagSeconds.toFixed(1)} s`}`;
 const TABLE_COLUMNS = [
   defineColumn("Name", (table) => createLink(formatTableLink(table.name), table.name)),
   REGION_COUNT_COLUMN, SIZE_COLUMN, LOAD_COLUMN, DEBT_COLUMN,
+  defineColumn("Replication", (table) => table.replications.map(formatReplication).join("; ")),
 ];
 const ifReachable = (format) => ({ fileServer }) =>
   (fileServer && fileServer.state !== "UNREACHABLE" ? format(fileServer) : "");

@@ -55,7 +55,8 @@ final class MockConsoleSource {
             fileServers,
             regions.fileHealth(),
             growthRestriction,
-            clockWarnings);
+            clockWarnings,
+            regions.replications());
     return new ConsoleState(
         "master-1",
         Optional.of(cluster).filter(_ -> isActive),

@@ -97,6 +97,7 @@ final class Snapshots {
                 List.of(),
                 new FileHealthReport.Usage(4, 2_000_000, 3_300_000, OptionalDouble.of(41.5)))),
         GrowthRestriction.NO_RESTRICTION,
+        List.of(),
         List.of());
   }
 

@@ -48,6 +48,13 @@ final class ChangesCommand extends ClientCommand.ForTable {
           "Wait for further changes. Otherwise, end after those acknowledged before the start.")
   private boolean isFollowing;
 
+  @Option(
+      names = "--start-time",
+      paramLabel = "TIME",
+      converter = TimeRangeArguments.ToMicros.class,
+      description = "Without a token, start at this position: ISO 8601, or microseconds.")
+  private @Nullable Long startTimeMicros;
+
   @Override
   void execute(RegionStoreClient client) throws IOException {
     Table table = client.getTable(tableName);
@@ -78,7 +85,9 @@ final class ChangesCommand extends ClientCommand.ForTable {
   private ChangeToken findStartToken(Table table) throws IOException {
     KeyRange range = rangeArguments.requireNonEmptyRange(command);
     if (tokenFile == null || Files.notExists(tokenFile)) {
-      return table.getOldestChangeToken(range.start().toByteArray(), range.end().toByteArray());
+      ChangeToken oldest =
+          table.getOldestChangeToken(range.start().toByteArray(), range.end().toByteArray());
+      return startTimeMicros == null ? oldest : oldest.withStartPosition(startTimeMicros);
     }
     ChangeToken token = ChangeToken.parse(Files.readString(tokenFile).strip());
     KeyRange tokenRange = KeyRange.copyOf(token.getStartKey(), token.getEndKey());

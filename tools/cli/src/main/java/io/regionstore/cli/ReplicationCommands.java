@@ -17,8 +17,6 @@ import io.regionstore.runtime.StoreException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -244,7 +242,7 @@ final class ReplicationCommands {
           status.hasLagMicros() ? status.getLagMicros() / 1000 : null,
           status.getCompletePosition() == 0
               ? null
-              : Instant.EPOCH.plus(status.getCompletePosition(), ChronoUnit.MICROS).toString(),
+              : TimeRangeArguments.formatTime(status.getCompletePosition()),
           status.getCopyingRegionCount(),
           status.getPeerTableName(),
           String.join(",", status.getPeerSeedsList()),

@@ -5,6 +5,7 @@ import io.regionstore.fileservice.FileServerSummary;
 import io.regionstore.master.membership.RegionLoad;
 import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.ReplicationStatus;
 import io.regionstore.protocol.SplitReport;
 import io.regionstore.protocol.TableSchema;
 import java.time.Duration;
@@ -31,7 +32,8 @@ public record ClusterStatusView(
     List<FileServerSummary> fileServers,
     Optional<FileHealthReport> fileHealth,
     GrowthRestriction growthRestriction,
-    List<String> clockWarnings) {
+    List<String> clockWarnings,
+    List<ReplicationStatus> replications) {
   /** A table with its regions in key order. */
   public record Table(TableSchema schema, Collection<RegionRecord> regions) {}
 

@@ -7,6 +7,7 @@ import io.regionstore.master.clock.ClusterClock;
 import io.regionstore.master.membership.ServerMonitor;
 import io.regionstore.master.membership.ServerSession;
 import io.regionstore.master.recovery.SplitResolver;
+import io.regionstore.master.replication.ReplicationMonitor;
 import io.regionstore.master.store.MetadataState;
 import io.regionstore.master.store.TableRecord;
 import io.regionstore.master.term.MasterTerm;
@@ -49,6 +50,7 @@ public final class StatusCollector {
   private final SplitResolver splitResolver;
   private final FileServiceClient fileService;
   private final FileRepairer repairer;
+  private final ReplicationMonitor replications;
   private final LinkedHashMap<SplitId, FinishedSplit> finishedSplits = new LinkedHashMap<>();
   private Optional<FileHealthReport> fileHealth = Optional.empty();
   private CompletableFuture<Void> inventory = Futures.completedVoid();
@@ -62,8 +64,10 @@ public final class StatusCollector {
       ClusterClock clock,
       SplitResolver splitResolver,
       FileServiceClient fileService,
-      FileRepairer repairer) {
+      FileRepairer repairer,
+      ReplicationMonitor replications) {
     this.term = term;
+    this.replications = replications;
     this.state = state;
     this.monitor = monitor;
     this.clock = clock;
@@ -120,7 +124,8 @@ public final class StatusCollector {
         fileService.listFileServers(),
         fileHealth,
         monitor.getGrowthRestriction(),
-        clock.listWarnings());
+        clock.listWarnings(),
+        replications.describeReplications());
   }
 
   private static ClusterStatusView.Server describeProcess(List<ServerSession> shards) {
