@@ -4,7 +4,6 @@ import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.master.membership.FailoverProbes;
 import io.regionstore.master.membership.FailureDetector;
-import io.regionstore.master.recovery.EarlyRecovery;
 import io.regionstore.master.store.ServerList;
 import io.regionstore.master.store.WatchRequest;
 import io.regionstore.master.term.MasterSettings;
@@ -34,6 +33,9 @@ final class LeaderWatch {
 
   private static final int RESPONSES_PER_SERVER_LISTING = 10;
 
+  /** A standby that is cut off finds all servers silent, and each costs it a pass over them all. */
+  private static final int MAX_SILENT_SERVERS_PER_ROUND = 32;
+
   /** The standby that watches. */
   interface Listener {
     /** {@code isStable} once the leader has been active for {@link #STABLE_TERM_DURATION}. */
@@ -41,6 +43,9 @@ final class LeaderWatch {
 
     /** The leader has refused a connection, or holds no term. */
     void handleRejection();
+
+    /** The region server process at {@code address} may have failed with the leader. */
+    void handleSilentServer(Address address);
 
     Duration getResponseTimeout();
 
@@ -60,6 +65,7 @@ final class LeaderWatch {
 
   private CompletableFuture<?> coordinatorCheck = Futures.completedVoid();
   private long activeResponseCount;
+  private int silentServerCount;
   private boolean isLeaderWaitingForFileServers;
   private boolean isClusterBusy;
   private boolean hasRejectedProbe;
@@ -107,6 +113,7 @@ final class LeaderWatch {
       probes.forgetFileServerProbes();
     }
     loop.schedule(probeInterval, this::runRound);
+    silentServerCount = 0;
     if (isClusterBusy) {
       detector.watchPeer(leaderAddress);
     }
@@ -210,7 +217,9 @@ final class LeaderWatch {
     @Override
     public void handleSilence(Address address) {
       if (!address.equals(leaderAddress)) {
-        EarlyRecovery.prepareFollowers(context.transport(), probes.listRegionServers(), address);
+        if (silentServerCount++ < MAX_SILENT_SERVERS_PER_ROUND) {
+          listener.handleSilentServer(address);
+        }
       } else if (!failed.isDone()) {
         probeOtherProcesses();
       }

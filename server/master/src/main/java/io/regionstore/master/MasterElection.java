@@ -7,6 +7,7 @@ import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.FileService;
 import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.master.membership.FailoverProbes;
+import io.regionstore.master.recovery.EarlyRecovery;
 import io.regionstore.master.standby.MetadataFollower;
 import io.regionstore.master.store.ServerList;
 import io.regionstore.master.store.WatchRequest;
@@ -16,6 +17,7 @@ import io.regionstore.metadata.MasterRegistry;
 import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.MasterRecord;
+import io.regionstore.rpc.Address;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.TrafficClass;
 import io.regionstore.runtime.ErrorCode;
@@ -466,6 +468,13 @@ final class MasterElection {
     @Override
     public void handleRejection() {
       leaderResponseExpiryNanos = loop.getMonotonicNanos();
+    }
+
+    @Override
+    public void handleSilentServer(Address address) {
+      follower
+          .findState()
+          .ifPresent(state -> EarlyRecovery.prepareFollowers(context.transport(), state, address));
     }
 
     @Override

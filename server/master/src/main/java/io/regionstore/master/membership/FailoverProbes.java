@@ -24,7 +24,6 @@ public final class FailoverProbes {
   private final FailureDetector detector;
   private final Set<RemoteServer> probedFileServers = new LinkedHashSet<>();
   private final Set<Long> failedServerIds = new TreeSet<>();
-  private List<ServerRecord> regionServers = List.of();
   private Map<Address, List<ServerRecord>> serversByAddress = Map.of();
 
   public FailoverProbes(ProcessContext context, FileServiceClient fileService) {
@@ -42,7 +41,6 @@ public final class FailoverProbes {
 
   /** Takes the registered {@code servers} as witnesses, and keeps connections to them. */
   public void setRegionServers(List<ServerRecord> servers) {
-    regionServers = servers;
     serversByAddress =
         servers.stream()
             .collect(
@@ -51,10 +49,6 @@ public final class FailoverProbes {
                     LinkedHashMap::new,
                     Collectors.toList()));
     serversByAddress.keySet().forEach(detector::keepConnected);
-  }
-
-  public List<ServerRecord> listRegionServers() {
-    return regionServers;
   }
 
   public void probeRegionServers() {

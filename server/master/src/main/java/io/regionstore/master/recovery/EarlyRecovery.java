@@ -2,13 +2,14 @@ package io.regionstore.master.recovery;
 
 import io.regionstore.log.LogService;
 import io.regionstore.master.membership.FailoverProbes;
+import io.regionstore.master.store.MetadataState;
 import io.regionstore.master.store.ServerRecord;
 import io.regionstore.master.term.MasterTerm;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -39,13 +40,25 @@ public final class EarlyRecovery {
     }
   }
 
-  /** Prepares the followers of those {@code servers} whose process is at {@code silentAddress}. */
+  /** Prepares the followers of the shards at {@code silentAddress}, from a standby's copy. */
   public static void prepareFollowers(
-      Transport transport, List<ServerRecord> servers, Address silentAddress) {
-    var ring = new FollowerRing(servers);
-    servers.stream()
-        .filter(server -> Address.parse(server.getAddress()).equals(silentAddress))
-        .forEach(server -> Followers.requestPreparation(transport, ring, server));
+      Transport transport, MetadataState state, Address silentAddress) {
+    var caller =
+        new TakeoverPreparation.ServerCaller() {
+          @Override
+          public <Q, R> CompletableFuture<R> callServer(
+              ServerRecord server, RpcMethod<Q, R> method, Q request, Duration timeout) {
+            Address address = Address.parse(server.getAddress());
+            return transport.call(
+                address.withShardIndex(server.getShardIndex()), method, request, timeout);
+          }
+        };
+    var preparation = new TakeoverPreparation(state, new FollowerRing(state.getServers()), caller);
+    for (ServerRecord server : state.getServers()) {
+      if (Address.parse(server.getAddress()).equals(silentAddress)) {
+        var _ = preparation.prepareFollowers(server);
+      }
+    }
   }
 
   private void recoverNewlyFailedServers() {

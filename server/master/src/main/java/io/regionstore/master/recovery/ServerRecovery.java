@@ -7,6 +7,7 @@ import io.regionstore.log.LogService;
 import io.regionstore.master.membership.Placement;
 import io.regionstore.master.membership.ServerMonitor;
 import io.regionstore.master.membership.ServerSession;
+import io.regionstore.master.recovery.TakeoverPreparation.Candidate;
 import io.regionstore.master.store.MetadataRows;
 import io.regionstore.master.store.MetadataState;
 import io.regionstore.master.store.MetadataStore;
@@ -59,7 +60,7 @@ public final class ServerRecovery {
   private final TakeoverScheduler scheduler;
   private final TakeoverPriorities priorities;
   private final Followers followers;
-  private final Map<Long, List<Followers.Candidate>> candidatesByServerId = new HashMap<>();
+  private final Map<Long, List<Candidate>> candidatesByServerId = new HashMap<>();
   private final Map<Long, Long> startNanosByServerId = new HashMap<>();
   private final Map<Long, Long> fenceStartNanosByLogId = new HashMap<>();
   private final Map<Long, String> fenceFailuresByLogId = new HashMap<>();
@@ -156,7 +157,7 @@ public final class ServerRecovery {
       if (Reconciler.needsSeveralBatches(state.getOwnedRegions(serverId))) {
         monitor.getReplayPeriod().recordBulkTakeover();
       }
-      CompletableFuture<List<Followers.Candidate>> candidates = followers.prepareTakeover(serverId);
+      CompletableFuture<List<Candidate>> candidates = followers.prepareTakeover(serverId);
       term.runInBackground(
           CompletableFuture.allOf(revokeServer(serverId), fenceLog(serverId))
               .thenCompose(_ -> term.bind(candidates))
@@ -167,8 +168,7 @@ public final class ServerRecovery {
   }
 
   /** Steps 3 to 5. */
-  private CompletableFuture<Void> reassignRegions(
-      long serverId, List<Followers.Candidate> candidates) {
+  private CompletableFuture<Void> reassignRegions(long serverId, List<Candidate> candidates) {
     candidatesByServerId.put(serverId, candidates);
     return reassignRemainingRegions(serverId, /* hadSplits= */ false, /* wasPriorityOnly= */ false)
         .whenComplete((_, _) -> candidatesByServerId.remove(serverId));
@@ -261,11 +261,11 @@ public final class ServerRecovery {
   private CompletableFuture<List<RegionRecord>> commitTakeover(
       long serverId, List<Long> newOwnerIds, boolean isPriorityOnly) {
     term.reachFailpoint(Failpoint.TAKEOVER_LOG_FENCED);
-    List<Followers.Candidate> candidates = listAvailableCandidates(serverId);
+    List<Candidate> candidates = listAvailableCandidates(serverId);
     var records = new ArrayList<RegionRecord>();
     int replayedCount = 0;
     for (RegionRecord record : priorities.selectNextBatch(serverId, isPriorityOnly)) {
-      Optional<Followers.Candidate> follower =
+      Optional<Candidate> follower =
           candidates.stream().filter(it -> it.coverage().coversRegion(record)).findFirst();
       long newOwnerId =
           follower.isPresent()
@@ -290,7 +290,7 @@ public final class ServerRecovery {
   }
 
   /** A follower may have responded to the preparation before any heartbeat of this term. */
-  private List<Followers.Candidate> listAvailableCandidates(long serverId) {
+  private List<Candidate> listAvailableCandidates(long serverId) {
     Set<Long> targetIds =
         Placement.excludeSlowServers(monitor.listTakeoverTargets()).stream()
             .map(ServerSession::getId)

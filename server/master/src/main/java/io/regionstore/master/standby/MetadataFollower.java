@@ -75,6 +75,13 @@ public final class MetadataFollower {
     return copy instanceof Complete complete && complete.hasCaughtUp;
   }
 
+  /** Returns the present rows, if the copy is complete. */
+  public Optional<MetadataState> findState() {
+    return copy instanceof Complete(var replica, _)
+        ? Optional.of(replica.getState())
+        : Optional.empty();
+  }
+
   /** Stops following, and gives the caller the copy if it is complete. */
   public Optional<MetadataReplica> takeReplica() {
     Copy lastCopy = copy;

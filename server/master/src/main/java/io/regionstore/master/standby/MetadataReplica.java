@@ -34,6 +34,10 @@ public final class MetadataReplica {
     this.lsn = lsn;
   }
 
+  MetadataState getState() {
+    return publisher.getState();
+  }
+
   /** Applies the next entry of the log. */
   void applyEntry(MetadataEdit edit, long entryLsn) {
     applyEdit(edit);

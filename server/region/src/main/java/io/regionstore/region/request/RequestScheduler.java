@@ -308,7 +308,7 @@ public final class RequestScheduler {
     }
     long sizeBytes = OVERHEAD_BYTES_PER_STEP + request.getSizeBytes();
     var step = new QueuedStep(request, isFirst, sizeBytes, nowNanos);
-    if (isFirst ? !request.isPartOfBacklog() : isStepRunning) {
+    if ((isFirst || isStepRunning) && !request.isPartOfBacklog()) {
       queue.steps.addElement(request.getClient(), step, /* isUrgent= */ !isFirst);
     } else {
       queue.unblockedSteps.add(step);
