@@ -40,6 +40,7 @@ import io.regionstore.client.internal.scan.MultiGet;
 import io.regionstore.client.internal.scan.MultiScan;
 import io.regionstore.client.internal.scan.PageBuffer;
 import io.regionstore.client.internal.scan.PrefetchingScanner;
+import io.regionstore.client.internal.scan.ScanCollector;
 import io.regionstore.client.internal.scan.ScanCursor;
 import io.regionstore.client.internal.scan.TableReader;
 import io.regionstore.client.internal.write.BatchWrite;
@@ -193,17 +194,7 @@ final class DefaultAsyncTable implements AsyncTable {
 
   @Override
   public CompletableFuture<List<Row>> scanToList(Scan scan) {
-    var rows = new ArrayList<Row>();
-    return submitOperation(
-        0,
-        scope ->
-            new ScanCursor(tableReader, scan, scope)
-                .readPagesWhile(
-                    page -> {
-                      rows.addAll(page);
-                      return true;
-                    })
-                .thenApply(end -> rows));
+    return submitOperation(0, scope -> ScanCollector.collectRows(tableReader, scan, scope));
   }
 
   @Override

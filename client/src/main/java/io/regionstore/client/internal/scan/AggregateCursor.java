@@ -174,11 +174,7 @@ public final class AggregateCursor implements AggregateReader {
     if (referenceCursor == null) {
       referenceCursor = part.cursor;
     }
-    if (!part.cursor.hasSameTableAndSeries(referenceCursor)) {
-      throw new InvalidRequestException(
-          "table '%s' was replaced, or its series prefix length changed, during the aggregate"
-              .formatted(router.tableName));
-    }
+    part.cursor.checkSameTableAndSeries(referenceCursor);
     part.isReading = false;
     if (page.getGroupsCount() > 0) {
       part.pages.add(page);

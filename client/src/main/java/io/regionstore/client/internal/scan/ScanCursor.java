@@ -97,8 +97,8 @@ public final class ScanCursor {
   }
 
   /**
-   * Ends this forward cursor, which has no limit and no outstanding read, at the next known region
-   * boundary. Returns a cursor for the keys beyond it, if there are any.
+   * Ends this cursor, which has no row limit and no outstanding read, at the known region boundary
+   * after its lowest key. Returns a cursor for the higher keys, if there are any.
    */
   Optional<ScanCursor> splitAtRegionEnd() {
     byte[] nextBoundary = router.locator.findNextBoundary(remainingRange.start().toByteArray());
@@ -116,9 +116,18 @@ public final class ScanCursor {
   }
 
   /** Both cursors have received a page. */
-  boolean hasSameTableAndSeries(ScanCursor other) {
-    return requireNonNull(pageSchema).getTableId() == requireNonNull(other.pageSchema).getTableId()
-        && seriesPrefixLength == other.seriesPrefixLength;
+  void checkSameTableAndSeries(ScanCursor other) {
+    if (requireNonNull(pageSchema).getTableId() != requireNonNull(other.pageSchema).getTableId()
+        || seriesPrefixLength != other.seriesPrefixLength) {
+      throw new InvalidRequestException(
+          "table '%s' was replaced, or its series prefix length changed, during the query"
+              .formatted(router.tableName));
+    }
+  }
+
+  /** It is known after the first page. */
+  int getSeriesPrefixLength() {
+    return seriesPrefixLength;
   }
 
   /** Returns 0 if the scan does not depend on series. */

@@ -23,6 +23,7 @@ import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.ReadContext;
 import io.regionstore.storage.WouldBlockException;
 import io.regionstore.storage.row.Retention;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +46,9 @@ public final class ReadHandler {
   private static final long BYTES_PER_HELD_RESPONSE = 1 << 10;
   private static final int GET_RESPONSE_TARGET_BYTES = 1 << 20;
   private static final int MAX_KEYS_PER_GET_RESPONSE = 1_000;
+
+  /** A dashboard waits for a skip scan, and each further page costs it a read barrier. */
+  private static final Duration SKIP_SCAN_BUDGET = Duration.ofMillis(4);
 
   private final HostContext host;
   private final long maxHeldBytes;
@@ -95,6 +99,9 @@ public final class ReadHandler {
         ReadHandler::rejectScan,
         context -> {
           resetNewestLsn(context);
+          if (request.getMaxSeriesRowCount() > 0 && !request.hasAggregate()) {
+            runner.setBulkBudget(context, SKIP_SCAN_BUDGET);
+          }
           ScanResponse page = readPage(request, context);
           return page.hasRejection()
               ? router.rejectOrHoldRequest(trace, page, List.of(page.getRejection()))

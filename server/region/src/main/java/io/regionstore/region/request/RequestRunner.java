@@ -120,6 +120,11 @@ public final class RequestRunner {
     return scheduler.isStepBudgetSpent();
   }
 
+  /** Lets the page of {@code context} run for {@code budget} beside small requests. */
+  void setBulkBudget(ReadContext context, Duration budget) {
+    context.setYieldCondition(() -> scheduler.shouldBulkStepYield(budget));
+  }
+
   /** Returns whether small requests have arrived recently, to which bulk work should yield. */
   boolean isContended() {
     return scheduler.isContended();

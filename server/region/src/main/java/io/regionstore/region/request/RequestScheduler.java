@@ -235,8 +235,12 @@ public final class RequestScheduler {
 
   /** Returns whether the running step is bulk work beside small requests, and has had its turn. */
   boolean shouldBulkStepYield() {
+    return shouldBulkStepYield(BULK_BUDGET);
+  }
+
+  boolean shouldBulkStepYield(Duration budget) {
     return isRunningBesideSmallRequests()
-        && loop.getMonotonicNanos() - stepStartNanos >= BULK_BUDGET.toNanos();
+        && loop.getMonotonicNanos() - stepStartNanos >= budget.toNanos();
   }
 
   /** Returns whether small requests have arrived recently, to which bulk work should yield. */
