@@ -36,13 +36,13 @@ public final class RegionSettings {
       Setting.ofBoolean(
           "region.log-shipping",
           "true",
-          "Whether a server sends its unflushed rows to followers, which take over its regions without replaying its log. It costs one uncompressed transfer of each row.");
+          "Whether a server sends its unflushed rows to followers, which take over its regions without replaying its log. It costs one more transfer of each row.");
 
   /** At 1 byte, a follower inserts each row at once. journal/log-followers.md has the costs. */
   public static final Setting<Long> FOLLOWER_BACKLOG =
       Setting.ofSize(
           "region.follower-backlog",
-          "128MiB",
+          "256MiB",
           "The rows of one server that a follower keeps unsorted until a takeover. A smaller size shortens the takeover, and costs CPU time for each further row.");
 
   public static final Setting<Integer> MAX_FILE_COUNT =

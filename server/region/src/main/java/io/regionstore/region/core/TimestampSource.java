@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns cell timestamps. They never go backwards for a key, whoever owned it before. Each table
@@ -31,6 +32,10 @@ public final class TimestampSource {
 
   private final ClusterView cluster;
   private final Map<Long, Sequence> sequencesByTableId = new HashMap<>();
+
+  // Spares each row of a batch its lookup.
+  private long lastTableId;
+  private @Nullable Sequence lastSequence;
 
   public TimestampSource(ClusterView cluster) {
     this.cluster = cluster;
@@ -110,10 +115,15 @@ public final class TimestampSource {
 
   public void forgetTables(Predicate<Long> isDropped) {
     sequencesByTableId.keySet().removeIf(isDropped);
+    lastSequence = null;
   }
 
   private Sequence getSequence(long tableId) {
-    return sequencesByTableId.computeIfAbsent(tableId, _ -> new Sequence());
+    if (lastSequence == null || tableId != lastTableId) {
+      lastSequence = sequencesByTableId.computeIfAbsent(tableId, _ -> new Sequence());
+      lastTableId = tableId;
+    }
+    return lastSequence;
   }
 
   private static boolean exceedsLagLimit(TableSchema schema, long lagMicros) {

@@ -18,6 +18,7 @@ import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +51,7 @@ final class FollowerStream {
   private final List<ShippedSection.Builder> unsentSections = new ArrayList<>();
   private ByteWriter unsentRows = new ByteWriter(0);
   private ByteWriter spareBuffer = new ByteWriter(0);
+  private SectionCompressor compressor = new SectionCompressor();
   private FollowedRanges ranges = FollowedRanges.getDefaultInstance();
   private boolean hasUnsentRanges;
   private long unsentLogBytes;
@@ -143,6 +145,7 @@ final class FollowerStream {
       return;
     }
     ShipRowsRequest request = createRequest();
+    CompletableFuture<ShipRowsRequest> compression = startCompression(request);
     // A server with few writes keeps no buffer.
     ByteWriter nextSpareBuffer = isIdle() ? new ByteWriter(0) : unsentRows;
     unsentRows = spareBuffer;
@@ -154,8 +157,10 @@ final class FollowerStream {
     Futures.handleOutcome(
         host.log()
             .awaitDurable(request.getThroughLsn())
+            .thenCompose(_ -> compression)
             .thenCompose(
-                _ -> transport.call(address, ClusterMethods.SHIP_ROWS, request, CALL_TIMEOUT)),
+                compressed ->
+                    transport.call(address, ClusterMethods.SHIP_ROWS, compressed, CALL_TIMEOUT)),
         _ -> {
           nextSpareBuffer.truncate(0);
           spareBuffer = nextSpareBuffer;
@@ -163,6 +168,23 @@ final class FollowerStream {
           sendIfDue();
         },
         failure -> close(String.valueOf(failure.getMessage())));
+  }
+
+  /** The compression runs while the rows become durable. */
+  private CompletableFuture<ShipRowsRequest> startCompression(ShipRowsRequest request) {
+    if (isIdle()) {
+      compressor = new SectionCompressor();
+    }
+    if (request.getSectionsList().stream()
+        .allMatch(section -> section.getLength() < SectionCompressor.MIN_SECTION_BYTES)) {
+      return CompletableFuture.completedFuture(request);
+    }
+    SectionCompressor currentCompressor = compressor;
+    byte[] rowEntries = unsentRows.getArray();
+    return Futures.computeOn(
+        host.environment().getRecoveryExecutor(),
+        host.environment().getEventLoop(),
+        () -> currentCompressor.compressRequest(request, rowEntries));
   }
 
   private ShipRowsRequest createRequest() {

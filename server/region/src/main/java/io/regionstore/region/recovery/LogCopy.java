@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
 /**
@@ -30,6 +31,7 @@ final class LogCopy {
   private final HostContext host;
   private final long logId;
   private final long streamId;
+  private final AtomicLong insertingBytes;
 
   /** Oldest first. */
   private final Map<Long, MemtableCopy> memtablesById = new LinkedHashMap<>();
@@ -40,7 +42,9 @@ final class LogCopy {
   private long nextSequence;
   private long lastRequestNanos;
 
-  LogCopy(HostContext host, long logId, long streamId) {
+  /** See {@link MemtableCopy} for {@code insertingBytes}. */
+  LogCopy(HostContext host, long logId, long streamId, AtomicLong insertingBytes) {
+    this.insertingBytes = insertingBytes;
     this.host = host;
     this.logId = logId;
     this.streamId = streamId;
@@ -71,6 +75,11 @@ final class LogCopy {
     return memtablesById.values().stream().mapToLong(MemtableCopy::getPendingBytes).sum();
   }
 
+  /** Returns the memory of the rows that are in no memtable yet. */
+  long getStoredBytes() {
+    return memtablesById.values().stream().mapToLong(MemtableCopy::getStoredBytes).sum();
+  }
+
   boolean isContinuedBy(ShipRowsRequest request) {
     return request.getStreamId() == streamId && request.getSequence() == nextSequence;
   }
@@ -78,13 +87,14 @@ final class LogCopy {
   void addRows(ShipRowsRequest request) {
     int offset = 0;
     for (ShippedSection section : request.getSectionsList()) {
-      ByteString rowEntries =
-          request.getRowEntries().substring(offset, offset + section.getLength());
-      offset += section.getLength();
+      int storedLength = SectionCompressor.getStoredLength(section);
+      ByteString rowEntries = request.getRowEntries().substring(offset, offset + storedLength);
+      offset += storedLength;
       // A substring would keep the whole request in memory after the other sections' release.
       memtablesById
           .computeIfAbsent(
-              section.getMemtableId(), _ -> new MemtableCopy(host, section.getTableId()))
+              section.getMemtableId(),
+              _ -> new MemtableCopy(host, section.getTableId(), insertingBytes))
           .addSection(
               section,
               request.getSectionsCount() == 1

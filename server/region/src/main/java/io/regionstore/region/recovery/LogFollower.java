@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ public final class LogFollower {
   private final long maxBacklogBytes;
   private final long maxMemoryBytes;
   private final Map<Long, LogCopy> copiesByLogId = new TreeMap<>();
+  private final AtomicLong insertingBytes = new AtomicLong();
   private long openedRegionCount;
 
   public LogFollower(HostContext host) {
@@ -51,7 +53,7 @@ public final class LogFollower {
     LogCopy copy = copiesByLogId.get(logId);
     if (copy == null || request.getStreamId() > copy.getStreamId()) {
       dropCopy(logId);
-      copy = new LogCopy(host, logId, request.getStreamId());
+      copy = new LogCopy(host, logId, request.getStreamId(), insertingBytes);
     }
     if (!copy.isContinuedBy(request)) {
       throw new StoreException(
@@ -73,7 +75,7 @@ public final class LogFollower {
 
   /** Starts to build the memtables of the copy of {@code logId}, and returns its ranges. */
   public FollowedRanges prepareTakeover(long logId) {
-    LogCopy copy = copiesByLogId.get(logId);
+    LogCopy copy = findInsertableCopy(logId);
     if (copy == null) {
       return FollowedRanges.getDefaultInstance();
     }
@@ -110,11 +112,29 @@ public final class LogFollower {
 
   /** Removes the copy of {@code logId} if it covers all {@code regions}. The caller releases it. */
   @Nullable LogCopy takeCopy(long logId, List<Region> regions) {
-    LogCopy copy = copiesByLogId.get(logId);
+    LogCopy copy = findInsertableCopy(logId);
     return copy != null
             && regions.stream().map(Region::getRecord).allMatch(copy.createCoverage()::coversRegion)
         ? copiesByLogId.remove(logId)
         : null;
+  }
+
+  /** Returns the copy of {@code logId}, or drops it if its rows do not fit once decompressed. */
+  private @Nullable LogCopy findInsertableCopy(long logId) {
+    LogCopy copy = copiesByLogId.get(logId);
+    if (copy != null
+        && copy.getPendingBytes() > 0
+        && getUsedBytes() - copy.getStoredBytes() + copy.getPendingBytes() > maxMemoryBytes) {
+      dropCopy(logId);
+      return null;
+    }
+    return copy;
+  }
+
+  private long getUsedBytes() {
+    return host.engine().getMemtableBytes()
+        + insertingBytes.get()
+        + copiesByLogId.values().stream().mapToLong(LogCopy::getStoredBytes).sum();
   }
 
   private void dropExpiredAndExcessCopies() {
@@ -130,9 +150,8 @@ public final class LogFollower {
   }
 
   private boolean isMemoryExceeded() {
-    long memtableBytes = host.engine().getMemtableBytes();
-    return memtableBytes > MAX_MEMTABLE_SHARE * maxMemoryBytes
-        || memtableBytes + getPendingBytes() > maxMemoryBytes;
+    return host.engine().getMemtableBytes() > MAX_MEMTABLE_SHARE * maxMemoryBytes
+        || getUsedBytes() > maxMemoryBytes;
   }
 
   private void dropCopy(long logId) {

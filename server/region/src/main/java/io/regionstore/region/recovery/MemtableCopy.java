@@ -12,6 +12,7 @@ import io.regionstore.storage.Memtable;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,16 +24,22 @@ import org.jspecify.annotations.Nullable;
 final class MemtableCopy {
   private static final int PREFETCH_ROW_COUNT = 16;
 
+  private record PendingSection(ShippedSection section, ByteString storedBytes) {}
+
   private final HostContext host;
   private final long tableId;
-  private final Queue<ByteString> pendingSections = new ArrayDeque<>();
+  private final AtomicLong insertingBytes;
+  private final Queue<PendingSection> pendingSections = new ArrayDeque<>();
   private @Nullable Memtable memtable;
   private CompletableFuture<Void> lastInsertion = Futures.completedVoid();
   private long pendingBytes;
+  private long storedBytes;
   private long lastLsn;
   private int minSchemaVersion;
 
-  MemtableCopy(HostContext host, long tableId) {
+  /** {@code insertingBytes} counts the rows whose insertion is requested, and has not ended. */
+  MemtableCopy(HostContext host, long tableId, AtomicLong insertingBytes) {
+    this.insertingBytes = insertingBytes;
     this.host = host;
     this.tableId = tableId;
   }
@@ -51,14 +58,20 @@ final class MemtableCopy {
     return pendingBytes;
   }
 
+  /** Returns the memory of the rows of {@link #getPendingBytes}, which may be compressed. */
+  long getStoredBytes() {
+    return storedBytes;
+  }
+
   /** Returns the memtable, after {@link #awaitInsertions}. */
   Memtable getMemtable() {
     return requireNonNull(memtable);
   }
 
   void addSection(ShippedSection section, ByteString rowEntries) {
-    pendingSections.add(rowEntries);
-    pendingBytes += rowEntries.size();
+    pendingSections.add(new PendingSection(section, rowEntries));
+    pendingBytes += section.getLength();
+    storedBytes += rowEntries.size();
     lastLsn = section.getLastLsn();
     minSchemaVersion = section.getSchemaVersion();
   }
@@ -77,12 +90,21 @@ final class MemtableCopy {
         memtable = host.engine().createMemtable();
       }
       Memtable target = memtable;
-      ByteString rowEntries = pendingSections.remove();
-      pendingBytes -= rowEntries.size();
+      PendingSection pending = pendingSections.remove();
+      int length = pending.section.getLength();
+      pendingBytes -= length;
+      storedBytes -= pending.storedBytes.size();
+      insertingBytes.addAndGet(length);
       lastInsertion =
-          lastInsertion.thenRunAsync(
-              () -> insertSection(target, rowEntries.toByteArray(), schema),
-              host.environment().getRecoveryExecutor());
+          lastInsertion
+              .thenRunAsync(
+                  () ->
+                      insertSection(
+                          target,
+                          SectionCompressor.decompressSection(pending.section, pending.storedBytes),
+                          schema),
+                  host.environment().getRecoveryExecutor())
+              .whenComplete((_, _) -> insertingBytes.addAndGet(-length));
     }
   }
 

@@ -5,6 +5,8 @@ import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.client.Retention;
+import io.regionstore.client.RowMutation;
+import io.regionstore.client.Scan;
 import io.regionstore.client.TableChange;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.client.UndoMode;
@@ -30,6 +32,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -316,6 +319,52 @@ class LogFollowerTest {
     assertExpectedRows();
     assertThat(script.get("large").orElseThrow()).hasSize(300 << 10);
     assertThat(countRegionsOpenedFromCopies()).isZero();
+  }
+
+  /** The rows take 2 MB, and less than 1.5 MiB in their copy. */
+  @ParameterizedTest
+  @CsvSource({"16MiB, 1", "1536KiB, 0"})
+  void opensFromCompressedCopyIfItsRowsFitMemtableMemory(String memory, int expectedRegionCount) {
+    startCluster(
+        Map.of(
+            "region.flush-size",
+            "8MiB",
+            "region.log-max-size",
+            "8MiB",
+            "region.follower-backlog",
+            "8MiB",
+            "region.memtable-memory",
+            "64MiB"));
+    for (Node node : listLiveServers()) {
+      if (!node.equals(owner)) {
+        node.getProcess().kill();
+        node.overrideSetting(RegionSettings.MEMTABLE_MEMORY, memory);
+        node.start();
+      }
+    }
+    shipRows();
+    var expectedValues = new ArrayList<String>();
+    for (int batchIndex = 0; batchIndex < 20; batchIndex++) {
+      var rows = new ArrayList<RowMutation>();
+      for (int count = 0; count < 250; count++) {
+        int index = expectedValues.size();
+        expectedValues.add(
+            "{\"reading\":%06d,\"state\":\"%s\"}".formatted(index, "parked ".repeat(50)));
+        rows.add(
+            RowMutation.create("%06d".formatted(index))
+                .setCell(FAMILY, "q", expectedValues.getLast()));
+      }
+      script.await(script.table.mutateBatch(rows)).throwIfFailed();
+    }
+    shipRows();
+    assertThat(sumMetric("follower.backlog.bytes")).isGreaterThan(2_000_000);
+
+    owner.getProcess().kill();
+
+    assertThat(script.await(script.table.scanToList(Scan.ALL)))
+        .map(ScriptedCluster::getValue)
+        .isEqualTo(expectedValues);
+    assertThat(countRegionsOpenedFromCopies()).isEqualTo(expectedRegionCount);
   }
 
   @Test
