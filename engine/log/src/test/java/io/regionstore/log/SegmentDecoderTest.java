@@ -112,6 +112,37 @@ class SegmentDecoderTest {
   }
 
   @Test
+  void decodesBatchesInTheTemplateCodec() {
+    var random = new Random(1);
+    var compressor = new BatchCompressor(/* allowsTemplates= */ () -> true);
+    var output = new ByteArrayOutputStream();
+    List<ByteString> expectedEntries = new ArrayList<>();
+    List<Codec> codecs = new ArrayList<>();
+    for (int batchCount = 0; batchCount < 6; batchCount++) {
+      var batch = new Batch(expectedEntries.size() + 1, 0, new byte[BatchHeader.SIZE_BYTES]);
+      for (int entryCount = 0; entryCount < 100; entryCount++) {
+        var text = new StringBuilder("readings:");
+        for (char name = 'g'; name < 'p'; name++) {
+          text.append(" %c=%016x".formatted(name, random.nextLong()));
+        }
+        ByteString entry = ByteString.copyFromUtf8(text.toString());
+        batch.addEntry(entry.toByteArray(), 0, entry.size());
+        expectedEntries.add(entry);
+      }
+      batch.finish();
+      ByteBuffer encoded =
+          compressor.compressBatch(ByteBuffer.wrap(batch.getBytes(), 0, batch.getSizeBytes()));
+      output.write(encoded.array(), 0, encoded.limit());
+      codecs.add(BatchHeader.decode(encoded.array(), 0).codec());
+    }
+    List<ByteString> entries = new ArrayList<>();
+    decodeInRandomChunks(output.toByteArray(), random, entries);
+
+    assertThat(codecs).startsWith(Codec.ZSTD).endsWith(Codec.TEMPLATE);
+    assertThat(entries).isEqualTo(expectedEntries);
+  }
+
+  @Test
   void rejectsRandomPayloadWithValidChecksums() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       var random = new Random(seed);
