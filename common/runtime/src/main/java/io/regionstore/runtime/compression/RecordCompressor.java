@@ -26,11 +26,15 @@ public final class RecordCompressor implements Compressor {
   /** Shorter records take more time than with zstd. */
   private static final int MIN_RECORD_BYTES = 128;
 
-  private static final int MAX_SAMPLE_BYTES = 40 << 10;
+  private static final int MAX_ANCHOR_SAMPLE_BYTES = 32 << 10;
+  private static final int MAX_SAMPLE_BYTES = 256 << 10;
   private static final int MIN_SAVING_DIVISOR = 8;
 
   /** A shorter input, such as the last of a file, says little about the template. */
   private static final int MIN_INPUT_PER_TEMPLATE_BYTE = 8;
+
+  /** Below this, a template may be from a sample in which a field was constant. */
+  private static final double MIN_MASKED_SHARE = 0.75;
 
   private static final double MAX_RATIO_GROWTH = 1.25;
 
@@ -120,6 +124,11 @@ public final class RecordCompressor implements Compressor {
       }
       template = inputsUntilLearning < 0 ? learnTemplate(input, maxLength) : null;
       payloadLength = encodeRecords(template, input);
+    } else if (inputsUntilLearning < 0
+        && getEncoder().getMaskedBytes() < input.length * MIN_MASKED_SHARE) {
+      byte[] shorterTemplate = learnTemplate(input, payloadLength - 1);
+      template = shorterTemplate != null ? shorterTemplate : template;
+      payloadLength = encodeRecords(template, input);
     }
     if (template == null) {
       return general;
@@ -134,7 +143,9 @@ public final class RecordCompressor implements Compressor {
     int sampleLength = Math.min(input.length, MAX_SAMPLE_BYTES);
     byte[] bestTemplate = null;
     int bestLength = maxLength + 1;
-    for (long anchor : AnchorFinder.findAnchors(input.source, input.offset, sampleLength)) {
+    for (long anchor :
+        AnchorFinder.findAnchors(
+            input.source, input.offset, Math.min(input.length, MAX_ANCHOR_SAMPLE_BYTES))) {
       byte[] candidate =
           TemplateLearner.learnTemplate(input.source, input.offset, sampleLength, anchor);
       if (candidate == null

@@ -30,6 +30,8 @@ final class TemplateEncoder {
   /** The bytes of the reference that the last record lacks. */
   private int omittedLength;
 
+  private int maskedBytes;
+
   private byte[] records = new byte[0];
   private int recordsLength;
   private byte[] values = new byte[0];
@@ -87,6 +89,11 @@ final class TemplateEncoder {
     System.arraycopy(records, 0, target, position + valuesLength, recordsLength);
   }
 
+  /** Returns the bytes of the last input that are in masked records, which take the least time. */
+  int getMaskedBytes() {
+    return maskedBytes;
+  }
+
   /** Returns an array that can hold the last input. Its use discards that input's payload. */
   byte[] getScratchArray() {
     return records;
@@ -97,6 +104,7 @@ final class TemplateEncoder {
       records = new byte[capacity + capacity / 4];
       values = new byte[records.length];
     }
+    maskedBytes = 0;
     recordsLength = 0;
     valuesLength = 0;
     pendingBits = 0;
@@ -127,6 +135,7 @@ final class TemplateEncoder {
         records[recordsLength++] = (byte) (changeClass << 1);
         patchCount = 0;
         omittedLength = 0;
+        maskedBytes += template.referenceLength;
         return true;
       }
     }

@@ -50,8 +50,12 @@ final class TemplateLearner {
     int recordCount = Math.min(MAX_SAMPLED_RECORD_COUNT, anchorOffsets.length - 1);
     positions = new int[recordCount];
     endOffsets = new int[recordCount];
-    System.arraycopy(anchorOffsets, 0, positions, 0, recordCount);
-    System.arraycopy(anchorOffsets, 1, endOffsets, 0, recordCount);
+    // Pairs of adjacent records show which fields usually change, and their spread which ever do.
+    for (int index = 0; index < recordCount; index++) {
+      int anchorIndex = (index - index % 2) * (anchorOffsets.length - 1) / recordCount + index % 2;
+      positions[index] = anchorOffsets[anchorIndex];
+      endOffsets[index] = anchorOffsets[anchorIndex + 1];
+    }
     runLengths = new int[recordCount];
     votes = new int[recordCount];
     quorum = recordCount - recordCount / OUTLIER_DIVISOR;
@@ -264,14 +268,18 @@ final class TemplateLearner {
   /** Returns the change class of the runs, from how many differ from their predecessors. */
   private int classifyChanges() {
     int changeCount = 0;
+    int changedPairCount = 0;
     for (int index = 1; index < positions.length; index++) {
       int offset = 0;
       while (offset < runLengths[index] && getByte(index, offset) == getByte(index - 1, offset)) {
         offset++;
       }
-      changeCount += offset < runLengths[index] ? 1 : 0;
+      if (offset < runLengths[index]) {
+        changeCount++;
+        changedPairCount += index % 2;
+      }
     }
-    return 3 * changeCount > 2 * positions.length
+    return 3 * changedPairCount > positions.length
         ? TemplateField.CHANGES_USUALLY
         : Math.min(changeCount, TemplateField.CHANGES_SOMETIMES);
   }
