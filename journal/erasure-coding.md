@@ -70,3 +70,19 @@ On a busy shared core it encoded 555 to 3,042 MB/s against Hadoop's 400 to 531, 
 - **A leaked listing.** `ShardFaultTest`, seed 10, ended with a record that kept a pending target. The master cached a record only after a confirmed write, and nothing on the disks contradicted the old one. A failed write now evicts it. 300 seeds pass.
 - **A source that is wrong under valid page checksums** would fail every rebuild that reads it. A mismatch now makes all holders verify their shards.
 - A conversion raises the p99 of writes from 8 to as much as 34 ms when ten servers share one disk. That meets the target of 50, and its cause was not profiled.
+
+## Space during ingest and expiry
+
+The 88.5 bytes above followed a requested compaction, and nothing had expired. `bench/measure-erasure-coding retention` requests nothing: it writes 6,000 rows/s to a table whose age limit is 900 s, with a coding age of 9 s and flushes of 16 MiB.
+Seven samples of one run, after 1,000 s, had 5.35 million live rows and **102.6 to 110.6 disk bytes a row, with a mean of 107**, which is above the target of 105. The files had 62 to 65 logical bytes a live row.
+
+Two delays do not scale: replicas stay for 32 s after a conversion, and deleted files for 20 s. Here that is six days of data in three replicas, or about 10 bytes a row. So 100 real days should take about 97, which is calculated and not measured.
+
+## Full disks
+
+`FullDiskConversionTest` fills one to ten simulated disks during a conversion, and all of them before a rebuild. Nothing was lost or leaked, and the work ended once there was space. No change was needed.
+
+## A sustained rebuild is still unmeasured
+
+Three attempts to measure a slowed rebuild on two cores failed: they stored too little data in the time available, and `file-server.repair-rate` has a minimum of 1 MiB.
+At that rate, a rebuild of a minute needs about 150 MB on the lost disk. The extrapolation of 5.7 to 6.6 hours stands. A tenth more for the sources' throttles would bring it under 6, and was not tried, because its effect on the p99 needs a measurement.

@@ -67,3 +67,32 @@ One thread, with files in memory: 15 flushes of 4,000 vehicles with four rows ea
 | Cold get; 12 rows, after the merge, µs | 19.4; 22.2 | 15.1; 17.9 |
 
 With 1,000 vehicles, where each file learns for only 4,000 rows, the flush took 1.85 against 1.52 µs. A get from the 15 unmerged files took 23 against 17 µs, and 12 rows 60 against 50.
+
+## On a cluster
+
+`bench local` at 280,000 rows/s with 50,000 vehicles on 8 cores, profiled for 20 s after 45 s. Each column is **one run**, on a machine whose other cores were busy, and before the change to the log below.
+The first is `18bdb5bd`. The second also has changes to reads and the change stream. Neither had a failed operation or a violation, and both were stopped before their audit.
+
+| | zstd | template |
+| --- | --- | --- |
+| Flushes and compactions, µs a row | 4.8 | 2.8 |
+| Log compression, µs a row | 1.3 | 1.5 |
+| Event loops, as a control, µs a row | 7.5 | 6.9 |
+| Bytes that the file servers wrote, a row | 1,026 | 913 |
+| Splits in 75 s | 175 | 109 |
+
+**The aim of 1 µs is missed.** Smaller files also split less often, which is a part of this gain. Of the 2.8 µs, the codec takes 1.2, of which verification is 0.35.
+Most of the rest is flat: statistics, filters and indexes take 0.45, the check whether a row needs a merge 0.3, and reading the memtable 0.25.
+
+## The log was slower at first
+
+The benchmark of blocks had no log batches. In the run above, most log records were coded field by field, which took longer than zstd.
+Generated batches with 8 clients reproduced that. The learner had sampled the first 32 records, which came from one or two requests, so a client id could become a literal.
+Records of other clients then ended early, and the template was still within an eighth of zstd, so it was never replaced.
+The sample is now spread over the batch, and a probe learns again if under three quarters of the bytes are in masked records.
+
+| generated batches, five seeds | bytes a row | ns a row |
+| --- | --- | --- |
+| zstd | 126 | 830 to 1,140 |
+| The first 32 records | 131 to 138 | 860 to 1,120 |
+| **Spread, and learned again** | 108 to 114 | 400 to 735 |
