@@ -204,6 +204,8 @@ final class BenchmarkRun implements AutoCloseable {
       Supplier<String> statusSupplier)
       throws InterruptedException {
     LoadGenerator generator = createGenerator(schedule, pacing);
+    generator.setOutcomeListener(
+        (kind, dueNanos, endNanos, reply) -> listener.onOperationEnded(dueNanos, endNanos));
     List<Future<?>> tasks = startSenders(generator, sourceFactory);
     Future<Double> serverCpuNanos =
         measureIncrease(schedule, () -> CpuTime.readProcessNanos(serverPids));

@@ -7,4 +7,7 @@ public interface ProgressListener {
 
   /** Called when the preload is complete and the warm-up begins. */
   default void onLoadStarted() {}
+
+  /** Called on any thread at the end of each operation, with values of {@link System#nanoTime}. */
+  default void onOperationEnded(long dueNanos, long endNanos) {}
 }

@@ -14,9 +14,11 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAccumulator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -35,6 +37,10 @@ final class DemoCommand implements Callable<Integer> {
   private static final String VICTIM_NAME = "region-server-1";
   private static final int MAX_DEFAULT_ROWS_PER_SECOND = 20_000;
   private static final int DEFAULT_ROWS_PER_SECOND_PER_CPU = 1_000;
+
+  /** The stall covers the operations in flight at the kill, and those due this long after it. */
+  private static final Duration STALL_WINDOW = Duration.ofSeconds(2);
+
   private static final List<String> SUMMARY_FIELDS =
       List.of(
           "rows_per_second",
@@ -81,6 +87,7 @@ final class DemoCommand implements Callable<Integer> {
               killer);
       killer.kill.join();
       var summary = new LinkedHashMap<String, @Nullable Object>();
+      summary.put("crash_stall_ms", TimeUnit.NANOSECONDS.toMillis(killer.longestStallNanos.get()));
       SUMMARY_FIELDS.forEach(name -> summary.put(name, report.getFields().get(name)));
       output.printProgress("The audit is complete. The latencies include the crash.");
       output.printResult(summary);
@@ -92,6 +99,8 @@ final class DemoCommand implements Callable<Integer> {
   private final class ServerKiller implements ProgressListener {
     private final CompletableFuture<Void> loadStart = new CompletableFuture<>();
     private final CompletableFuture<Void> kill;
+    private final LongAccumulator longestStallNanos = new LongAccumulator(Math::max, 0);
+    private volatile OptionalLong killNanos = OptionalLong.empty();
 
     ServerKiller(LocalCluster cluster) {
       kill =
@@ -110,7 +119,15 @@ final class DemoCommand implements Callable<Integer> {
       loadStart.complete(null);
     }
 
+    @Override
+    public void onOperationEnded(long dueNanos, long endNanos) {
+      if (killNanos.isPresent() && dueNanos - killNanos.getAsLong() < STALL_WINDOW.toNanos()) {
+        longestStallNanos.accumulate(endNanos - dueNanos);
+      }
+    }
+
     private void killRegionServer(LocalCluster cluster) {
+      killNanos = OptionalLong.of(System.nanoTime());
       try {
         if (!cluster.signalProcess(VICTIM_NAME, Signal.KILL)) {
           throw new StoreException(ErrorCode.INTERNAL, VICTIM_NAME + " had exited by itself");

@@ -17,6 +17,7 @@ class TemporaryClusterTest {
     CommandResult result = CommandResult.execute("demo --duration 6s --rate 1000 --format json");
     JsonNode summary = result.expectJsonLines().getFirst();
     assertThat(summary.get("violation_count").asLong(-1)).isZero();
+    assertThat(summary.get("crash_stall_ms").asLong()).isPositive();
     assertThat(summary.get("split_count").asLong()).isPositive();
     assertThat(summary.get("audited_row_count").asLong()).isGreaterThan(12_000);
     assertThat(result.errors()).contains("Killed region-server-1");
