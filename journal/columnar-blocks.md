@@ -74,3 +74,19 @@ Not built: merges that copy encoded blocks, since the fleet's inputs interleave 
 | --- | --- |
 | A table of 4-digit groups instead of multiplications, which were 29% of decoding | Not timed alone |
 | `ValueBatch`: one token of 24 values at a time | A scan, as a ratio to the row format in one run each: fleet 1.22 to 1.16, engine JSON 1.64 to 1.24 |
+
+## Reads of one row
+
+A profile of a protobuf get had 32% in the paths before the row, 26% in the differences before it, and 20% in the keys. Changes that need no new format:
+sums of skipped differences without an array, runs expanded without branches, path counters in one register, and a direct loop for binary keys.
+Together they took its ratio to the row format from 2.7 to 1.9, and the fleet's from 1.10 to 0.92, in single runs on a busy machine.
+
+All three costs grow with the rows of a block, so the limit on rows was varied. Cells are bytes a row, and µs a columnar get. The row format's gets took 12 to 31 µs in these runs, so no ratio is given.
+
+| rows a block | `PROTOBUF` | `CSV` | `TEXT_COLUMNS` |
+| --- | --- | --- | --- |
+| 256 | 18.3, 28 | 22.5, 30 | 10.4 |
+| **128** | 19.6, 23 | 24.4, 17 | 11.3, 10 |
+| 64 | 23.4, 19 | 29.2, 15 | 13.5, 11 |
+
+128 was chosen. The fleet's blocks are bounded by their content, and do not change. A scan of protobuf values remains about 2.5 to 3 times slower than in the row format, which LZ4 decodes at 90 ns a row.
