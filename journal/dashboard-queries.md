@@ -116,3 +116,16 @@ A scan's pages are also strictly sequential, so decoding never overlaps the tran
 
 Beside `bench fleet` at 80,000 rows/s on 10 cores, with a continuous aggregate for part of the run, the fleet's p99 was 21.8 and 20.9 ms for writes, and 13.2 and 13.1 ms for reads.
 The latest rows of its table took a median of 38 and 35 ms, with a p99 of 113 and 62 ms; through the gateway, 49 and 52 ms, with 87 and 84 ms. That was before the concurrent regions.
+With them, one run on 8 cores of a busy machine had a median of 8.7 ms and a p99 of 25.6 ms; through the gateway, 35 and 77 ms. The fleet's p99 in that run was 43 ms for writes and 25 ms for reads.
+In two of the three runs the aggregate itself had an outlier, of 2.1 and 4.5 s, which is unexplained.
+
+## 100 days in one region
+
+45 vehicles with 2,700 readings a day are 12,150,000 rows, or 5.3 GB before compression. The block cache had 32 MiB, and the cluster and the client shared 2 cores of a busy machine.
+The region was compacted. Cells are the medians of one run, in ms.
+
+| latest rows | old get | one vehicle's day | empty range | full scan | scan of a day | aggregate of a day | aggregate of all | count |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1.0 | 2.5 | 7.8 | 0.4 | 15,867 and 18,112 | 346 | 155 | 4,770 | 0.5 |
+
+A day costs 2% of a full scan.
