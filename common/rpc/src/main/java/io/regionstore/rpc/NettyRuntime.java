@@ -23,6 +23,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,9 @@ public final class NettyRuntime implements AutoCloseable {
 
   /** Responds to {@link LivenessProbe}, and is not among {@link #shards}. */
   private volatile @Nullable NettyShard livenessShard;
+
+  /** Makes the calls of {@link #offloadCalls}, and is not among {@link #shards}. */
+  private volatile @Nullable NettyShard outboundShard;
 
   // The parts of shard 0, which accepts the connections.
   private final Sockets sockets;
@@ -122,8 +126,24 @@ public final class NettyRuntime implements AutoCloseable {
     livenessShard = shard;
   }
 
+  /**
+   * Starts a thread that makes the calls of shard 0 whose method ids match. Their messages must be
+   * immutable, and they keep no order with other calls. It must precede {@link #callWithTls} and
+   * {@link #getTransport}.
+   */
+  public void offloadCalls(IntPredicate isOffloadedMethodId) {
+    NettyShard shard = createShard("outbound-" + threadNamePrefix);
+    shards
+        .get(0)
+        .wrapTransport(it -> new OffloadingTransport(it, environment, shard, isOffloadedMethodId));
+    outboundShard = shard;
+  }
+
   private List<NettyShard> listLoopOwners() {
-    return Stream.concat(shards.stream(), Stream.ofNullable(livenessShard)).toList();
+    return Stream.of(
+            shards.stream(), Stream.ofNullable(livenessShard), Stream.ofNullable(outboundShard))
+        .flatMap(Function.identity())
+        .toList();
   }
 
   private NettyShard createShard(String namePrefix) {
@@ -190,7 +210,7 @@ public final class NettyRuntime implements AutoCloseable {
 
   /** Makes outbound connections use mutual TLS. It must precede the first call. */
   public void callWithTls(Credential credential) {
-    shards.forEach(shard -> shard.callWithTls(credential));
+    listLoopOwners().forEach(shard -> shard.callWithTls(credential));
   }
 
   /** A caller may know a {@code shardIndex} of an earlier process that had more shards. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One event loop of a {@link NettyRuntime}, with its own handlers and connections. */
@@ -19,6 +20,7 @@ public final class NettyShard {
   private final Executor resolverExecutor;
   private final int maxConnectionCount;
   private final RpcClient client;
+  private volatile Transport transport;
 
   /** {@link #client} and those of {@link #createTransport}. Confined to the event loop. */
   private final List<RpcClient> clients = new ArrayList<>();
@@ -34,6 +36,7 @@ public final class NettyShard {
     this.maxConnectionCount = maxConnectionCount;
     client = new RpcClient(sockets, environment, resolverExecutor, maxConnectionCount);
     clients.add(client);
+    transport = new NettyTransport(client);
     server = new RpcServer(sockets.getLoop(), sockets.getMemory(), maxConnectionCount);
     PeriodicTasks.repeatAtInterval(
         environment, Duration.ofSeconds(1), () -> true, this::maintainConnections);
@@ -44,7 +47,11 @@ public final class NettyShard {
   }
 
   public Transport getTransport() {
-    return new NettyTransport(client);
+    return transport;
+  }
+
+  void wrapTransport(UnaryOperator<Transport> wrapper) {
+    transport = wrapper.apply(getTransport());
   }
 
   /** See {@link NettyRuntime#createTransport}. */

@@ -2,14 +2,22 @@ package io.regionstore.rpc;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.AbstractParser;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.Int32Value;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,6 +39,46 @@ class NettyShardTest {
   void closeRuntimes() {
     client.close();
     server.close();
+  }
+
+  @Test
+  void decodesOffloadedCallOnAnotherThreadAndCompletesItOnTheLoop() {
+    var decodingThread = new AtomicReference<Thread>();
+    var parser =
+        new AbstractParser<Int32Value>() {
+          @Override
+          public Int32Value parsePartialFrom(CodedInputStream input, ExtensionRegistryLite registry)
+              throws InvalidProtocolBufferException {
+            decodingThread.set(Thread.currentThread());
+            return Int32Value.parser().parsePartialFrom(input, registry);
+          }
+        };
+    RpcMethod<Int32Value, Int32Value> method =
+        RpcMethod.ofProtobuf(500, "Echo", TrafficClass.CONTROL, Int32Value.parser(), parser);
+    client.offloadCalls(methodId -> methodId == method.id());
+    var loop = client.getEnvironment().getEventLoop();
+    Thread loopThread = CompletableFuture.supplyAsync(Thread::currentThread, loop).join();
+    Supplier<CompletableFuture<List<Object>>> call =
+        () ->
+            client
+                .getTransport()
+                .call(address, method, Int32Value.of(7), Duration.ofSeconds(50))
+                .handle(
+                    (response, failure) ->
+                        List.of(
+                            failure == null ? response : StoreException.getCode(failure),
+                            Thread.currentThread()));
+
+    assertThat(Futures.invokeOn(loop, call).join())
+        .containsExactly(ErrorCode.CONNECTION_REFUSED, loopThread);
+
+    server.getTransport().serve(method, CompletableFuture::completedFuture);
+    server.listen(address);
+    await()
+        .until(
+            () -> Futures.invokeOn(loop, call).join(),
+            List.of(Int32Value.of(7), loopThread)::equals);
+    assertThat(decodingThread.get()).isNotNull().isNotSameAs(loopThread);
   }
 
   @ParameterizedTest

@@ -1,6 +1,7 @@
 package io.regionstore.launcher;
 
 import io.regionstore.coordinator.Coordinator;
+import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.server.FileServer;
 import io.regionstore.gateway.Gateway;
 import io.regionstore.gateway.GatewaySettings;
@@ -8,10 +9,12 @@ import io.regionstore.master.Master;
 import io.regionstore.monitoring.CertificateCheckedService;
 import io.regionstore.monitoring.Monitoring;
 import io.regionstore.monitoring.node.NodeServices;
+import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.regionserver.ShardSettings;
 import io.regionstore.regionserver.ShardedRegionServer;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.LivenessProbe;
 import io.regionstore.rpc.NettyRuntime;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
@@ -93,6 +96,9 @@ public final class ServerProcess {
     if (configuration.role().hostsRegions()) {
       runtime.serveLivenessProbes();
     }
+    if (configuration.role() == Role.MASTER) {
+      runtime.offloadCalls(ServerProcess::isOffloadedByMaster);
+    }
     NodeIdentity identity = createIdentity(configuration);
     var configurationSource = new ConfigurationSource(configuration, ServerProcess::haltWithError);
     // Binding comes first, so that a second process with this configuration touches no data.
@@ -160,6 +166,18 @@ public final class ServerProcess {
               FailoverWarmup::runFailovers)
           .start();
     }
+  }
+
+  /**
+   * Selects the calls whose number grows with the cluster. Those to a region server are all
+   * included, so that they use the connection which its heartbeats keep open.
+   */
+  private static boolean isOffloadedByMaster(int methodId) {
+    return (methodId >= ClusterMethods.HEARTBEAT.id()
+            && methodId < FileMethods.PROBE.id()
+            && methodId != LivenessProbe.METHOD.id())
+        || methodId == FileMethods.DELETE.id()
+        || methodId == FileMethods.LIST_REPLICAS.id();
   }
 
   private static int selectShardCount(ServerConfiguration configuration) {

@@ -18,18 +18,20 @@ public record ServerLoad(
   private static final double SMOOTHING_FACTOR = 0.3;
 
   public static ServerLoad of(long serverId, List<RegionLoad> regions) {
-    var regionsById = new LinkedHashMap<Long, RegionLoad>();
-    regions.forEach(region -> regionsById.put(region.getRegionId(), region));
+    Map<Long, RegionLoad> regionsById = LinkedHashMap.newLinkedHashMap(regions.size());
+    long sizeBytes = 0;
+    double operationsPerSecond = 0;
+    int onlineCount = 0;
+    long maxMergeStallNanos = 0;
+    for (RegionLoad region : regions) {
+      regionsById.put(region.getRegionId(), region);
+      sizeBytes += region.report().getSizeBytes();
+      operationsPerSecond += region.operationsPerSecond();
+      onlineCount += region.report().getState() == RegionState.ONLINE ? 1 : 0;
+      maxMergeStallNanos = Math.max(maxMergeStallNanos, region.report().getMergeStallNanos());
+    }
     return new ServerLoad(
-        serverId,
-        regionsById,
-        regions.stream().mapToLong(region -> region.report().getSizeBytes()).sum(),
-        regions.stream().mapToDouble(RegionLoad::operationsPerSecond).sum(),
-        (int)
-            regions.stream()
-                .filter(region -> region.report().getState() == RegionState.ONLINE)
-                .count(),
-        regions.stream().mapToLong(region -> region.report().getMergeStallNanos()).max().orElse(0));
+        serverId, regionsById, sizeBytes, operationsPerSecond, onlineCount, maxMergeStallNanos);
   }
 
   public boolean isServing(long regionId) {

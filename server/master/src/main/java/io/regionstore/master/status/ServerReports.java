@@ -65,7 +65,8 @@ record ServerReports(Map<Long, Owner> ownersById) {
   static RegionSummary.Builder summarizeRecord(RegionRecord record) {
     long sizeBytes = 0;
     int referenceCount = 0;
-    for (FileReference file : record.getFilesList()) {
+    for (int index = 0; index < record.getFilesCount(); index++) {
+      FileReference file = record.getFiles(index);
       sizeBytes += file.getSizeEstimateBytes();
       referenceCount += file.getIsPartial() ? 1 : 0;
     }
