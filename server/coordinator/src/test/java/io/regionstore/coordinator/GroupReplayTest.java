@@ -47,7 +47,7 @@ class GroupReplayTest extends EnsembleFixture {
     CompletableFuture<Void> writer =
         CompletableFuture.runAsync(this::writeRounds, Thread.ofPlatform()::start);
 
-    for (int index = 0; index < Integer.getInteger("restarts", 3); index++) {
+    for (int index = 0; index < 3; index++) {
       int minRoundCount = roundCount.get() + ROUNDS_PER_RESTART;
       await().until(() -> roundCount.get() >= minRoundCount || writer.isDone());
       ensemble.stopMembers(index % 3);
