@@ -76,6 +76,48 @@ class ClientCommandsTest {
   }
 
   @Test
+  void printsChangesAndResumesFromTokenFile(@TempDir Path directory) {
+    String command = "changes streamed --token-file " + directory.resolve("token");
+    cluster.execute("table create streamed --family f").expectSuccess();
+    cluster.execute(command).expectError(1, "has no change stream");
+    cluster.execute("table alter streamed --change-retention 1h").expectSuccess();
+    cluster.execute("put streamed a f:q=1").expectSuccess();
+    assertThat(cluster.queryField(command, "key")).containsExactly("a");
+    cluster.execute("delete streamed b").expectSuccess();
+    List<String> positions = cluster.queryField(command, "position");
+    assertThat(positions).hasSize(1);
+    assertThat(cluster.queryField(command, "key")).isEmpty();
+    assertThat(cluster.queryField("changes streamed --start-time " + positions.getFirst(), "key"))
+        .containsExactly("b");
+  }
+
+  @Test
+  void replicatesAndPromotesTable() {
+    cluster.execute("table create original --family f").expectSuccess();
+    cluster.execute("put original a f:q=1").expectSuccess();
+    String command = "replication create original --target-seeds " + cluster.getSeeds();
+    cluster.execute(command).expectError(1, "already has a table");
+    cluster.execute(command + " --target-table mirror").expectSuccess();
+    cluster.execute("put original b f:q=2").expectSuccess();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () -> {
+              assertThat(cluster.queryField("scan mirror", "key")).containsExactly("a", "b");
+              assertThat(cluster.queryField("replication status", "state"))
+                  .containsExactly("following", "following");
+            });
+    cluster.execute("put mirror c f:q=3").expectError(1, "read-only replica");
+
+    assertThat(cluster.queryField("replication promote mirror", "state"))
+        .containsExactly("promoted");
+    cluster.execute("put mirror c f:q=3").expectSuccess();
+    cluster.execute("replication drop original").expectSuccess();
+    cluster.execute("replication drop mirror").expectSuccess();
+    cluster.execute("replication drop mirror").expectError(1, "has no replication");
+  }
+
+  @Test
   void benchReplacesOnlyItsOwnTable() {
     String command = "bench workload ycsb-a --records 10 --clients 1 --warmup 0s --duration 200ms";
     assertThat(cluster.queryField(command + " --keep-table", "audited_row_count"))

@@ -32,10 +32,15 @@ public final class RegionIndex {
   private final Map<Long, List<KeyRange>> changedRangesByTableId = new HashMap<>();
 
   private final SharedFileUsage sharedFileUsage = new SharedFileUsage();
+  private final List<Consumer<Region>> additionListeners = new ArrayList<>();
   private final List<Consumer<Region>> removalListeners = new ArrayList<>();
 
   public SharedFileUsage getSharedFileUsage() {
     return sharedFileUsage;
+  }
+
+  public void addAdditionListener(Consumer<Region> listener) {
+    additionListeners.add(listener);
   }
 
   public void addRemovalListener(Consumer<Region> listener) {
@@ -48,6 +53,7 @@ public final class RegionIndex {
         .computeIfAbsent(region.getTableId(), _ -> new TreeMap<>(KeyRange.KEY_ORDER))
         .put(region.getRange().start(), region);
     recordChange(region);
+    additionListeners.forEach(listener -> listener.accept(region));
   }
 
   /** Removes and closes {@code region}, unless that has been done. */

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +40,11 @@ import org.jspecify.annotations.Nullable;
  * region's owner writes it, so replication needs no fencing of its own. Owned by the event loop.
  */
 public final class Replicator {
+  /**
+   * How soon a new region of a replica starts to follow. A host without replicas does not check.
+   */
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+
   private static final Duration MIN_CHECKPOINT_INTERVAL = Duration.ofSeconds(5);
 
   /** Bounds the records that one host commits each second. */
@@ -56,11 +61,13 @@ public final class Replicator {
   private final ReplicaAccess.Handlers handlers;
   private final SourceClients clients;
   private final Map<Region, RegionReplica> replicasByRegion = new LinkedHashMap<>();
+  private final Set<Long> replicaTableIds = new TreeSet<>();
   private final Set<Region> checkpointRegions = new LinkedHashSet<>();
   private final Queue<Runnable> backlogWaiters = new ArrayDeque<>();
   private CompletableFuture<Void> lastCheckpoint = Futures.completedVoid();
   private long lastPeriodicCheckpointNanos;
   private int backlogPageCount;
+  private boolean isChecking;
 
   public Replicator(
       HostContext host,
@@ -75,8 +82,19 @@ public final class Replicator {
     lastPeriodicCheckpointNanos = loop.getMonotonicNanos();
   }
 
+  /** Call it before the host has a region. */
   public void start() {
-    host.repeatWhileRunning(CHECK_INTERVAL, this::runCheck);
+    host.regions().addAdditionListener(this::handleNewRegion);
+  }
+
+  private void handleNewRegion(Region region) {
+    if (findReplicaSchema(region.getTableId()) != null) {
+      replicaTableIds.add(region.getTableId());
+      if (!isChecking) {
+        isChecking = true;
+        loop.execute(this::runChecks);
+      }
+    }
   }
 
   public CompletableFuture<ReplicaReports> createReports(boolean needsCheckpoint) {
@@ -159,13 +177,22 @@ public final class Replicator {
     return commits;
   }
 
+  private void runChecks() {
+    replicaTableIds.removeIf(tableId -> !host.isRunning() || findReplicaSchema(tableId) == null);
+    runCheck();
+    isChecking = !replicaTableIds.isEmpty();
+    if (isChecking) {
+      loop.schedule(CHECK_INTERVAL, this::runChecks);
+    }
+  }
+
   /** A stopped replica keeps its followers' state for the last checkpoint, before its promotion. */
   private void runCheck() {
     replicasByRegion
         .keySet()
         .removeIf(region -> !region.isOwned() || findReplicaSchema(region.getTableId()) == null);
     var replicationIds = new HashSet<Long>();
-    for (long tableId : host.regions().listTableIds()) {
+    for (long tableId : replicaTableIds) {
       TableSchema schema = findReplicaSchema(tableId);
       if (schema != null && Replicas.isFollowing(schema)) {
         replicationIds.add(schema.getReplicaSource().getReplicationId());

@@ -17,9 +17,11 @@ import io.regionstore.region.request.ReplicaAccess;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows the source in one key range of a region: it recovers its cursor, and then reads and
@@ -42,6 +44,10 @@ final class SegmentFollower {
   /** Changes only between pages, so it is always a valid checkpoint once the log is durable. */
   private ReplicaSegment segment;
 
+  /** Present while the follower is caught up, and waits for its next poll. */
+  private EventLoop.@Nullable ScheduledTask nextPoll;
+
+  private long sourceRegionId;
   private boolean needsCommit;
   private String error = "";
 
@@ -117,17 +123,69 @@ final class SegmentFollower {
 
   /** Polls are due at multiples of the interval, so that those for one server share a request. */
   private void schedulePage(boolean hasBacklog) {
-    Duration delay =
-        POLL_INTERVAL.minusNanos(Math.floorMod(loop.getMonotonicNanos(), POLL_INTERVAL.toNanos()));
-    loop.schedule(
-        hasBacklog ? Duration.ZERO : delay,
-        () ->
-            Futures.handleOutcome(
-                hasBacklog
-                    ? replicator.runWithBacklogPermit(() -> processPage(/* isSmall= */ false))
-                    : Futures.invoke(() -> processPage(/* isSmall= */ true)),
-                this::schedulePage,
-                this::handleFailure));
+    if (hasBacklog) {
+      loop.execute(
+          () ->
+              handlePageOutcome(
+                  replicator.runWithBacklogPermit(() -> processPage(/* isSmall= */ false))));
+      return;
+    }
+    absorbNeighbour();
+    nextPoll =
+        loop.schedule(
+            POLL_INTERVAL.minusNanos(
+                Math.floorMod(loop.getMonotonicNanos(), POLL_INTERVAL.toNanos())),
+            () -> {
+              nextPoll = null;
+              handlePageOutcome(Futures.invoke(() -> processPage(/* isSmall= */ true)));
+            });
+  }
+
+  private void handlePageOutcome(CompletableFuture<Boolean> hasBacklog) {
+    Futures.handleOutcome(hasBacklog, this::schedulePage, this::handleFailure);
+  }
+
+  /**
+   * Without this, merges on both sides would accumulate segments. It needs no commit, because a
+   * range that applies its changes in order does so in each of its parts.
+   */
+  private void absorbNeighbour() {
+    List<SegmentFollower> followers = region.followers();
+    int ownIndex = followers.indexOf(this);
+    for (int index : new int[] {ownIndex - 1, ownIndex + 1}) {
+      if (index < 0 || index == followers.size()) {
+        continue;
+      }
+      SegmentFollower other = followers.get(index);
+      if (other.nextPoll != null
+          && other.sourceRegionId == sourceRegionId
+          && canJoin(segment, other.segment)) {
+        other.nextPoll.cancel();
+        followers.remove(index);
+        segment =
+            index < ownIndex
+                ? joinSegments(other.segment, segment)
+                : joinSegments(segment, other.segment);
+        return;
+      }
+    }
+  }
+
+  private static boolean canJoin(ReplicaSegment first, ReplicaSegment second) {
+    return !first.getCursor().hasCopyKey()
+        && !second.getCursor().hasCopyKey()
+        && first.getCopyGeneration() == second.getCopyGeneration()
+        && first.getCursor().getNextChangeKey().equals(second.getCursor().getNextChangeKey());
+  }
+
+  private static ReplicaSegment joinSegments(ReplicaSegment lower, ReplicaSegment upper) {
+    return lower.toBuilder()
+        .setCursor(lower.getCursor().toBuilder().setEndKey(upper.getCursor().getEndKey()))
+        .setLocalPosition(Math.max(lower.getLocalPosition(), upper.getLocalPosition()))
+        .setCompletePosition(Math.min(lower.getCompletePosition(), upper.getCompletePosition()))
+        .setSynchronizedTimeMicros(
+            Math.min(lower.getSynchronizedTimeMicros(), upper.getSynchronizedTimeMicros()))
+        .build();
   }
 
   /** Completes with whether the next page should follow at once. */
@@ -185,6 +243,7 @@ final class SegmentFollower {
                 }
               }
               segment = next.build();
+              sourceRegionId = result.getRegionId();
               error = "";
               return page.hasBacklog();
             });

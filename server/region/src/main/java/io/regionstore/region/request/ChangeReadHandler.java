@@ -203,6 +203,7 @@ public final class ChangeReadHandler {
       boolean isHeadVisible = !region.hasChangesAbove(watermark);
       ChangeCursor.Builder next =
           result
+              .setRegionId(region.getId())
               .setHeadPosition(watermark)
               .getCursorBuilder()
               .mergeFrom(cursor)

@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +38,30 @@ class HistoryCheckerTest {
     Event concurrentPut = createAcknowledged(1, 2, new Put(2));
     assertThat(findInvariants(FIRST_PUT, concurrentPut, readPuts(3, 1, 2))).isEmpty();
     assertThat(findInvariants(FIRST_PUT, concurrentPut, readPuts(3, 2, 1))).isEmpty();
+  }
+
+  @Test
+  void requiresEachAcknowledgedWriteOnceAndInOrderInStream() {
+    assertThat(findStreamInvariants(1, 2)).isEmpty();
+    assertThat(findStreamInvariants(1)).containsExactly("STREAM");
+    assertThat(findStreamInvariants(2, 1)).containsExactly("STREAM");
+    assertThat(findStreamInvariants(1, 2, 2)).containsExactly("STREAM");
+    assertThat(findStreamInvariants(1, 2, 3)).containsExactly("STREAM");
+  }
+
+  @Test
+  void requiresReplicaToPassThroughStatesOfSource() {
+    RowState first = RowState.ABSENT.applyPut(1);
+    Function<List<RowState>, List<String>> check =
+        states -> {
+          var events = new ArrayList<>(createStreamedPuts(1, 2));
+          states.forEach(
+              state -> events.add(new Event.ReplicaRow(createInterval(6, 7), KEY, state)));
+          return findInvariants(events.toArray(Event[]::new));
+        };
+    assertThat(check.apply(List.of(RowState.ABSENT, first.applyPut(2)))).isEmpty();
+    assertThat(check.apply(List.of(first.applyPut(2), first))).containsExactly("REPLICA");
+    assertThat(check.apply(List.of(RowState.ABSENT.applyPut(2)))).containsExactly("REPLICA");
   }
 
   @Test
@@ -382,6 +407,27 @@ class HistoryCheckerTest {
     return HistoryChecker.checkHistory(List.of(events)).violations().stream()
         .map(violation -> violation.substring(0, violation.indexOf(':')))
         .toList();
+  }
+
+  private static List<String> findStreamInvariants(long... values) {
+    return findInvariants(createStreamedPuts(values).toArray(Event[]::new));
+  }
+
+  /**
+   * Returns the acknowledged puts of 1 and 2, a rejected put of 3, and a stream of {@code values}.
+   */
+  private static List<Event> createStreamedPuts(long... values) {
+    var events =
+        new ArrayList<>(
+            List.of(
+                FIRST_PUT,
+                createAcknowledged(2, 3, new Put(2)),
+                createFailed(Outcome.REFUSED, new Put(3))));
+    for (long value : values) {
+      events.add(new Event.StreamedChange(createInterval(4, 4), KEY, new Put(value)));
+    }
+    events.add(new Event.StreamEnd(createInterval(4, 5)));
+    return events;
   }
 
   private static Interval createInterval(long startMillis, long endMillis) {

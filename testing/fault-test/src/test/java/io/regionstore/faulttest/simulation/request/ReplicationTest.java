@@ -4,15 +4,21 @@ import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.client.ChangeToken;
 import io.regionstore.client.ReplicationEndpoint;
 import io.regionstore.client.Retention;
+import io.regionstore.client.Row;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
 import io.regionstore.client.Selection;
 import io.regionstore.client.TableChange;
+import io.regionstore.coordination.StoredMessages;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
 import io.regionstore.faulttest.simulation.SimulatedCluster;
+import io.regionstore.master.store.MetadataRow;
+import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.PromoteReplicaRequest;
 import io.regionstore.protocol.ReplicationMethods;
 import io.regionstore.protocol.ReplicationStatus;
@@ -201,6 +207,72 @@ class ReplicationTest {
     simulation.runFor(SETTLING_TIME);
     assertThat(target.get("a")).contains("1");
     assertThat(getStatus(targetEndpoint).getError()).contains("no longer has this replica");
+  }
+
+  @Test
+  void copiesAndFollowsLargestRows() {
+    byte[] value = new byte[Limits.MAX_VALUE_BYTES - 1024];
+    for (String key : List.of("copied", "followed")) {
+      source.await(
+          source.table.mutate(
+              RowMutation.create(key)
+                  .setCell(FAMILY, new byte[] {1}, value)
+                  .setCell(FAMILY, new byte[] {2}, value)));
+      createReplica();
+      simulation.runFor(SETTLING_TIME);
+    }
+    target.crashOwner("copied");
+    assertThat(target.await(target.table.scanToList(Scan.ALL)))
+        .flatMap(Row::getCells)
+        .map(cell -> cell.value().length)
+        .containsExactly(value.length, value.length, value.length, value.length);
+  }
+
+  @Test
+  void joinsSegmentsAfterSourceMerges() {
+    createReplica();
+    source.splitAt("m");
+    source.put("a", "1");
+    source.put("z", "1");
+    simulation.runFor(Duration.ofSeconds(6));
+    assertThat(countSegments()).isEqualTo(2);
+    source.await(
+        source.admin.mergeRegions(source.findRegion("a").id(), source.findRegion("z").id()));
+    source.put("z", "2");
+    simulation.runFor(Duration.ofSeconds(6));
+    assertThat(countSegments()).isEqualTo(1);
+    assertEqualTables();
+  }
+
+  @Test
+  void appliesEachChangeOnceAfterCrashBetweenCheckpoints() {
+    createReplica();
+    simulation.runFor(SETTLING_TIME);
+    ChangeToken token = target.await(target.table.getOldestChangeToken(new byte[0], new byte[0]));
+    for (String value : List.of("1", "2", "3")) {
+      source.put("a", value);
+      simulation.runFor(Duration.ofMillis(300));
+      target.crashOwner("a");
+    }
+    assertEqualTables();
+    assertThat(target.await(target.table.newChangeReader(token).readNextBatch()).changes())
+        .hasSize(3);
+  }
+
+  private int countSegments() {
+    return target
+        .await(
+            target
+                .createClient()
+                .getAsyncTable(DataMethods.METADATA_TABLE_NAME)
+                .scanToList(Scan.ALL))
+        .stream()
+        .map(
+            row ->
+                StoredMessages.parse(
+                    MetadataRow.parser(), row.getCells().getFirst().value(), "a row"))
+        .mapToInt(row -> row.getRegion().getReplicaSegmentsCount())
+        .sum();
   }
 
   private long createReplica() {
