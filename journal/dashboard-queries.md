@@ -128,4 +128,5 @@ The region was compacted. Cells are the medians of one run, in ms.
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 1.0 | 2.5 | 7.8 | 0.4 | 15,867 and 18,112 | 346 | 155 | 4,770 | 0.5 |
 
-A day costs 2% of a full scan.
+A day costs 2% of a full scan. Run afterwards on the same cores, 0.3.0 took 4.7 ms for a get, 9.8 ms for a vehicle's day and 16,924 ms for a full scan.
+So a vehicle's day is only 1.3 times as fast. With one shard, and thus the same cache, the full scans are about equal.
