@@ -97,5 +97,5 @@ The sample is now spread over the batch, and a probe learns again if under three
 | The first 32 records | 131 to 138 | 860 to 1,120 |
 | **Spread, and learned again** | 108 to 114 | 400 to 735 |
 
-One more cluster run, of `9b9ea155`, which also has changes to other parts: log compression took **0.6 µs** a row, flushes and compactions 3.2, and the file servers wrote **853 bytes** a row.
+One more cluster run, of `9b9ea155`, which also has changes to other parts: log compression took **0.6 µs** a row, flushes and compactions 2.9 on their threads, as in the table, or 3.2 on all threads, and the file servers wrote **853 bytes** a row.
 These runs are short, so they omit the later merges and the conversion to columnar blocks.
