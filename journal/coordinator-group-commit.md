@@ -26,7 +26,7 @@ Single runs at 280,000 rows/s, with the servers on 8 cores of a busy machine. Th
 | After | 1.94; 1.27 | 3,700; 3,000 | 0.76; 0.61 |
 
 **The budget is missed, and the gain is within the noise. Wrong guess:** that the cost follows the calls. It follows the *sequential steps*, because the calls of one turn had already shared their socket writes, barrier and mostly their fsync.
-A transaction takes 2 to 3 ms of CPU time in 13 threads of three processes, each of which wakes with cold caches. No function takes a tenth of that. The last run's log had 65 transactions a second:
+A transaction takes 2 to 3 ms of CPU time in 14 threads of three processes, each of which wakes with cold caches. No function takes a tenth of that. The last run's log had 65 transactions a second:
 
 | transactions that contain | a second |
 | --- | --- |
@@ -45,7 +45,7 @@ A simulated cold start of 600 servers, 25 file servers and 40,000 regions made 2
 It also read 30,000 file server records, in bursts of 25 that are now one request each. Three real coordinators on one machine committed 20,000 creations a second, in groups of about 250.
 
 The master's part of that start took 4 s of CPU time, with cold code. Half a second of it built the follower ring again for each death, which it no longer does.
-The simulation charges no CPU or disk time. In it, all regions served 3.1 s after the start, of which 1.5 s were the wait for further servers. So no timer or sequence of the control plane stands in the way of 25 s.
+The simulation charges no CPU or disk time. In it, all regions served 3.1 s after the start. So no timer or sequence of the control plane stands in the way of 25 s.
 
 ## Not built
 

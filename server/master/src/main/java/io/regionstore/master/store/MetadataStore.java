@@ -39,7 +39,7 @@ public final class MetadataStore implements MetadataCommitter {
 
   /**
    * A write has a fixed cost on the event loop, and a large cluster always has a commit waiting. So
-   * writes start a millisecond apart for this many servers.
+   * writes of maintenance start a millisecond apart for each this many servers.
    */
   private static final int SERVERS_PER_INTERVAL_MILLISECOND = 250;
 
@@ -195,6 +195,7 @@ public final class MetadataStore implements MetadataCommitter {
     Batch batch = queuedBatches.getLast();
     batch.changes.addAll(changes);
     for (RowChange change : changes) {
+      batch.isUrgent |= !change.isMaintenance();
       batch.sizeBytes += change.key().length() + change.newRow().getSerializedSize();
     }
     batch.isClosed = batch.sizeBytes > MAX_BATCH_BYTES;
@@ -204,7 +205,9 @@ public final class MetadataStore implements MetadataCommitter {
   private void writeNextBatch() {
     if (writingBatch != null
         || queuedBatches.isEmpty()
-        || (isWithinWriteInterval && !queuedBatches.getFirst().isClosed)) {
+        || (isWithinWriteInterval
+            && !queuedBatches.getFirst().isClosed
+            && !queuedBatches.getFirst().isUrgent)) {
       return;
     }
     startWriteInterval();
@@ -246,6 +249,9 @@ public final class MetadataStore implements MetadataCommitter {
 
     /** Whether the next transaction starts another batch. */
     boolean isClosed;
+
+    /** Whether an offline range or a request may wait for it. */
+    boolean isUrgent;
 
     Batch(long enqueueNanos) {
       this.enqueueNanos = enqueueNanos;

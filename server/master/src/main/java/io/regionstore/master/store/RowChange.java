@@ -49,6 +49,13 @@ public record RowChange(String key, MetadataRow oldRow, MetadataRow newRow) {
         && oldRow.getRegion().getStartKey().equals(newRow.getRegion().getStartKey());
   }
 
+  /** Returns whether the change is of garbage, or of an open region that keeps its owner. */
+  boolean isMaintenance() {
+    return MetadataRows.isGarbage(oldRow)
+        || MetadataRows.isGarbage(newRow)
+        || (keepsRegionIndexKeys() && RecordTransitions.isOpenedByOwner(oldRow.getRegion()));
+  }
+
   boolean isRemoval() {
     return newRow.getContentCase() == MetadataRow.ContentCase.CONTENT_NOT_SET;
   }
