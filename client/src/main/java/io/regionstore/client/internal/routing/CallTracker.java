@@ -100,6 +100,11 @@ public final class CallTracker {
   private static final long MAX_REQUEST_INTERVAL_NANOS = 24_000_000;
   private static final int MAX_UNPACED_WRITE_CALLS = 3;
 
+  private static final Duration MAX_WAKE_UP_DELAY = Duration.ofMillis(1);
+
+  /** Spans the time between two responses of a busy server. */
+  private static final Duration COALESCING_DURATION = Duration.ofMillis(16);
+
   /** How long a reduced window outlives the last call to its server. */
   private static final Duration WINDOW_RETENTION = Duration.ofSeconds(10);
 
@@ -217,8 +222,13 @@ public final class CallTracker {
   /** Records the {@code request_interval_micros} in the response to {@code call}. */
   public void setRequestInterval(Call<?> call, int intervalMicros) {
     ServerCalls serverCalls = callsByServer.get(call.server);
-    if (serverCalls != null) {
-      serverCalls.requestedIntervalNanos = 1_000L * intervalMicros;
+    if (serverCalls == null) {
+      return;
+    }
+    serverCalls.requestedIntervalNanos = 1_000L * intervalMicros;
+    if (intervalMicros > 0 && serverCalls.writeCallCount > 1) {
+      // Most calls now wait for their request's interval, so the loop need not wake for each.
+      context.loop.coalesceWakeUps(MAX_WAKE_UP_DELAY, COALESCING_DURATION);
     }
   }
 
