@@ -86,3 +86,20 @@ The stolen CPU time was 29 and 20 s in the first two runs of `7cceb033`, and oth
 | Longest stall after a kill, ms | 798; 1,039; 1,257 | 341; 427; 643 |
 | Worst second's p99 after the server's return, ms | 126; 154; 77 | 77; 55; 59 |
 | Seconds until a slow server's p99 is within 50 ms | 11; 8; 12 | 2; 2; 2 |
+
+## Compressed copies
+
+At 280,000 rows/s on three servers, a profile gave the followers about 1.2 µs a row: two copies at the owner, the kernel's two, two at the follower, and a third of a server's allocation.
+The copies also did not fit beside a memtable that is being flushed, and beyond 128 MiB the follower inserted rows that nobody would read.
+
+| option | outcome |
+| --- | --- |
+| **The owner compresses each section with the template codec**, on a recovery thread | Built. A copy takes a quarter of the memory, and the backlog's default is 256 MiB |
+| Pooled buffers | Not built. By the profile they cost about 0.6 µs, but the copies would still not fit |
+| Forwarding the log's compressed batches | Not built. The owner would do almost nothing, but each follower would decode the whole log during the takeover |
+
+**Wrong guess:** that compression would halve the cost. With its verification, it took 0.94 µs a row, before the codec was corrected for rows in log order. Between two profiles, which also differ in other changes,
+the transfer thread fell by 0.16 µs, the collector by 0.12 and the insertions by 0.2. **So CPU time is about even**, and the gain is memory and network.
+The stall of a takeover, which now also decodes the rows, was not measured with this change alone.
+
+A copy's size no longer proves that its memtables fit. That is checked when the takeover starts, together with the insertions of other takeovers, and a copy that fails is replaced by a replay.

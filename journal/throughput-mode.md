@@ -64,3 +64,30 @@ The host withheld about 900 CPU seconds in each first run, and under 17 in the o
 
 **Neither version held either rate, and a row costs 0.90 to 0.96 times as much, not half.** The new version's p99 was worse in both comparable pairs.
 Running an overloaded cluster beside the other was a mistake: it may explain the latencies, so they need a series with one cluster. The final `GroupCommitPolicy` was not measured alone, nor with a real closed loop.
+
+## The mode alone
+
+Three region servers at 280,000 rows/s with 8 clients, in **one run** on a busy machine. All processes switched their mode every 2 s by the wall clock.
+Cells are medians of six periods, in µs a row, without compilers and collectors. Flushes fell unevenly on the periods, and they also load the file servers.
+
+| mode | loops | file servers | client | servers' context switches a second | one second's write; read p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| No throughput mode | 7.71 | 3.60 | 11.97 | 25,800 | 25; 18 |
+| That, and requests a sixth of the write latency apart | 7.62 | 3.73 | 12.20 | 27,100 | 28; 20 |
+| Throughput mode | 6.46 | 3.34 | 10.86 | 17,900 | 33; 28 |
+| That, and a sixth | 6.27 | 3.13 | 11.00 | 16,500 | 36; 29 |
+| That, and a loop that sleeps for 2 ms | 6.32 | 3.24 | 11.04 | 16,400 | 35; 30 |
+| Throughput mode, a third, and 2 ms | 5.77 | 2.83 | 10.02 | 14,800 | 35; 26 |
+
+The mode saves 1.5 µs in the servers and 1.1 in the client, for 8 ms at p99, so it stays. The longer sleep gains nothing, and was dropped.
+
+## Paced requests
+
+A third of the latency was about 4 ms, and saved another 0.7 µs in the loops and 0.8 in the client. But latency is a poor signal: it is also high on a long link, where a closed loop would lose a quarter of its rate.
+So the server names the interval in each write response, as half of its commit interval, and only in the throughput mode. The policy's comparison with its baseline thus covers the clients' pacing too.
+A client obeys only while it has a write outstanding at that server. Its short reads leave with the writes, and its loop coalesces wake-ups as the server's does.
+
+One run switched these on one server at 70,000 rows/s, with all processes on 3 saturated cores, where the loops batch by themselves. **Pacing showed no gain there**: 8.6 µs in the region server with and without it.
+Coalescing took the client from 8.6 to 7.8 µs.
+
+Paced reads share multi-scans, and one block miss repeated every scan of such a request. The finished pages are now kept. That was not measured alone.
