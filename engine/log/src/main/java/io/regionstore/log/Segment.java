@@ -9,7 +9,14 @@ final class Segment {
   /** Bounds how long a quiet log keeps a deleted value. See journal/erasure.md. */
   private static final Duration MAX_AGE = Duration.ofMinutes(4);
 
+  /**
+   * Each segment expires earlier by a random part of this. Servers whose writes began together
+   * would otherwise all flush in the same second, every time.
+   */
+  private static final Duration MAX_AGE_JITTER = Duration.ofMinutes(1);
+
   private final FileWriter writer;
+  private final long maxAgeNanos;
   private long firstDurableNanos;
   private long durableBytes;
   private long lastDurableLsn;
@@ -19,6 +26,12 @@ final class Segment {
 
   Segment(FileWriter writer) {
     this.writer = writer;
+    maxAgeNanos = computeMaxAge(writer.getFileId()).toNanos();
+  }
+
+  /** {@code fileId} is random and positive. */
+  static Duration computeMaxAge(long fileId) {
+    return MAX_AGE.minusNanos(fileId % MAX_AGE_JITTER.toNanos());
   }
 
   FileWriter getWriter() {
@@ -40,7 +53,7 @@ final class Segment {
 
   /** Returns whether the segment has an entry so old that it is to be rolled and truncated. */
   boolean isExpired(long nowNanos) {
-    return durableBytes > 0 && nowNanos - firstDurableNanos > MAX_AGE.toNanos();
+    return durableBytes > 0 && nowNanos - firstDurableNanos > maxAgeNanos;
   }
 
   /** Returns the end of the durable batches, unless a later batch may need a fragment in them. */
