@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.ReplicationEndpoint;
+import io.regionstore.client.Retention;
+import io.regionstore.client.TableChange;
 import io.regionstore.faulttest.history.Event;
 import io.regionstore.faulttest.history.History;
 import io.regionstore.faulttest.history.Workload;
@@ -31,6 +33,7 @@ final class ReplicationWorkload {
   private final Workload workload;
   private final Environment environment;
   private final RegionStoreClient client;
+  private Runnable undoFault = () -> {};
   private boolean isStopped;
 
   ReplicationWorkload(SimulatedCluster source) {
@@ -62,17 +65,38 @@ final class ReplicationWorkload {
         source.createEndpoint("operator", TABLE).createReplica(replica, /* newId= */ 7), TIMEOUT);
     workload.startReplicaChecks(environment, target.createClient(process), TABLE);
     injectTargetFault();
+    if (simulation.getSeed() % 2 == 0) {
+      relaxAgeLimit(/* dayCount= */ 101);
+    }
   }
 
+  /** Each change makes the replica adopt a schema, and copy all rows again while it is read. */
+  private void relaxAgeLimit(int dayCount) {
+    if (isStopped) {
+      return;
+    }
+    Retention rule =
+        Retention.expireOnAny(
+            Retention.keepVersions(3), Retention.keepFor(Duration.ofDays(dayCount)));
+    Futures.handleOutcome(
+        client
+            .getAsyncAdmin()
+            .alterTable(TABLE, List.of(new TableChange.SetRetention("versions", rule))),
+        (_, _) ->
+            simulation.schedule(
+                Duration.ofMillis(simulation.getRandom().nextInt(6000)),
+                () -> relaxAgeLimit(dayCount + 1)));
+  }
+
+  /** Ends with a power loss of the target. Its polls would keep the source from becoming idle. */
   CompletableFuture<Void> stop() {
     isStopped = true;
-    target.healAll();
-    return workload.stop();
+    undoFault.run();
+    return workload.stop().thenRun(() -> target.getNodes().forEach(Node::losePower));
   }
 
-  /** Returns the history, after a power loss of the target and the comparison of the two tables. */
+  /** Returns the history, after a restart of the target and the comparison of the two tables. */
   List<Event> auditReplica() {
-    target.getNodes().forEach(Node::losePower);
     target.healAll();
     simulation.await(workload.auditTable(environment, client), TIMEOUT);
     assertThat(History.selectEvents(history.getEvents(), Event.ReplicaRow.class)).isNotEmpty();
@@ -85,7 +109,7 @@ final class ReplicationWorkload {
     }
     Node node = target.chooseFrom(target.getNodes());
     Node server = target.chooseFrom(target.getNodes(Node.Role.REGION_SERVER));
-    Runnable undo =
+    undoFault =
         switch (simulation.getRandom().nextInt(6)) {
           case 0 -> killNodes(List.of(node));
           case 1, 2 -> killNodes(List.of(server));
@@ -100,7 +124,9 @@ final class ReplicationWorkload {
     simulation.schedule(
         Duration.ofMillis(simulation.getRandom().nextInt(3000)),
         () -> {
-          undo.run();
+          if (!isStopped) {
+            undoFault.run();
+          }
           simulation.schedule(
               Duration.ofMillis(simulation.getRandom().nextInt(5000)), this::injectTargetFault);
         });
