@@ -13,6 +13,7 @@ import io.regionstore.client.Scan;
 import io.regionstore.client.Selection;
 import io.regionstore.client.TableChange;
 import io.regionstore.coordination.StoredMessages;
+import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
 import io.regionstore.faulttest.simulation.SimulatedCluster;
 import io.regionstore.master.store.MetadataRow;
@@ -257,6 +258,34 @@ class ReplicationTest {
     assertEqualTables();
     assertThat(target.await(target.table.newChangeReader(token).readNextBatch()).changes())
         .hasSize(3);
+  }
+
+  @Test
+  void losesNoChangeOfSlowerDaughterAfterCrash() {
+    createReplica();
+    source.put("a", "1");
+    assertEqualTables();
+    Node upperOwner = source.findOtherServer(source.findOwner("a"));
+    NetworkRule partition =
+        simulation
+            .getNetwork()
+            .dropMessages(
+                source
+                    .cluster
+                    .matchMessagesWith(target.cluster)
+                    .and(
+                        message -> message.source().host().equals(upperOwner.getAddress().host())));
+    source.splitAt("m");
+    source.moveRegion("z", upperOwner);
+    source.put("z", "earlier");
+    source.put("a", "later");
+    simulation.runFor(Duration.ofMillis(200));
+    assertThat(target.scanValues(TABLE)).containsExactly("later");
+
+    target.findOwner("a").getProcess().kill();
+    partition.remove();
+    simulation.runFor(SETTLING_TIME);
+    assertEqualTables();
   }
 
   private int countSegments() {
