@@ -1,5 +1,6 @@
 package io.regionstore.storage.file;
 
+import io.regionstore.runtime.BufferPoisoning;
 import io.regionstore.runtime.compression.AdaptiveCompressor;
 import io.regionstore.runtime.compression.Compressor;
 import io.regionstore.storage.FileAccess;
@@ -10,10 +11,11 @@ import io.regionstore.storage.cache.DecodedBlockCache;
 import io.regionstore.storage.row.Bytes;
 import io.regionstore.storage.row.Slice;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 
 /** The bytes of a store file that have been encoded and not yet appended. */
@@ -25,6 +27,9 @@ public final class FileBuffer {
 
   /** Below this length the array doubles, which keeps small files cheap. */
   private static final int MAX_SMALL_BYTES = 64 << 10;
+
+  /** Arrays of {@link #USUAL_BYTES}. A busy server starts about ten jobs a second. */
+  private static final Queue<byte[]> FREE_ARRAYS = new ArrayBlockingQueue<>(3);
 
   private byte[] array = Bytes.EMPTY;
   private int pendingLength;
@@ -109,6 +114,15 @@ public final class FileBuffer {
     }
   }
 
+  /** Passes the array on to a later file. Nothing is pending, or being appended. */
+  public void releaseArray() {
+    if (array.length == USUAL_BYTES) {
+      BufferPoisoning.poisonArray(array);
+      FREE_ARRAYS.offer(array);
+    }
+    array = Bytes.EMPTY;
+  }
+
   BlockHandle writeIndex(byte[] content) {
     retainForCache(SortedBlock.decode(content));
     return writeMetadataBlock(BlockCodec.INDEX_KIND, content);
@@ -164,7 +178,11 @@ public final class FileBuffer {
           array.length < MAX_SMALL_BYTES
               ? 2 * array.length
               : Math.max(USUAL_BYTES, 2 * array.length);
-      array = Arrays.copyOf(array, Math.max(Math.addExact(pendingLength, length), grownLength));
+      int newLength = Math.max(Math.addExact(pendingLength, length), grownLength);
+      byte[] freeArray = newLength == USUAL_BYTES ? FREE_ARRAYS.poll() : null;
+      byte[] newArray = freeArray == null ? new byte[newLength] : freeArray;
+      System.arraycopy(array, 0, newArray, 0, pendingLength);
+      array = newArray;
     }
   }
 }

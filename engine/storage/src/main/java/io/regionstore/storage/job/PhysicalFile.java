@@ -58,6 +58,7 @@ final class PhysicalFile {
         .thenCompose(_ -> requireNonNull(output).finish())
         .thenApply(
             _ -> {
+              buffer.releaseArray();
               long fileId = requireNonNull(output).getFileId();
               buffer
                   .getMetadataBlocks()

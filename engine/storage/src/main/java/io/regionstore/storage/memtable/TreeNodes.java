@@ -211,11 +211,15 @@ final class TreeNodes {
   }
 
   private void writeHead(long node, int index) {
-    Slice key = getKey(node, index);
+    long keyAddress = getKeyAddress(node, index);
+    byte[] chunk = arena.getChunk(keyAddress);
+    int keyOffset = Arena.getOffset(keyAddress) + Integer.BYTES;
+    int endOffset = keyOffset + arena.getInt(keyAddress);
+    int headOffset = keyOffset + getPrefixLength(node);
     long slot = getSlotAddress(node, index);
-    int prefixLength = getPrefixLength(node);
-    arena.setLong(slot, getHeadWord(key, prefixLength));
-    arena.setLong(slot + Long.BYTES, getHeadWord(key, prefixLength + Long.BYTES));
+    arena.setLong(slot, Bytes.getPaddedLong(chunk, headOffset, endOffset));
+    arena.setLong(
+        slot + Long.BYTES, Bytes.getPaddedLong(chunk, headOffset + Long.BYTES, endOffset));
   }
 
   private boolean hasSameHeadAsNext(long node, int index) {
