@@ -19,11 +19,20 @@ record ProcessWarmup(
   private static final Duration READINESS_CHECK_INTERVAL = Duration.ofMillis(200);
 
   private static final Duration FIRST_LOAD_TIMEOUT = Duration.ofSeconds(6);
+  private static final Duration MAX_STANDBY_START_TIME = Duration.ofMillis(700);
   private static final Duration COMPILER_CHECK_INTERVAL = Duration.ofMillis(500);
   private static final int MAX_COMPILER_CHECK_COUNT = 12;
 
   /** The optimizing compiler takes a method after 5,000 to 15,000 calls. */
   private static final int REQUEST_ROUND_COUNT = 6;
+
+  /**
+   * Must precede the start of the service. After one report without a running warm-up, the master
+   * would move a region to the cold process.
+   */
+  void announceWarmup() {
+    setRunning(true);
+  }
 
   /** Uses a thread of its own, so that no flush waits for it. */
   @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the priority.
@@ -40,18 +49,30 @@ record ProcessWarmup(
     try {
       if (service instanceof ShardedRegionServer regionServer) {
         if (AotCache.isInUse() && isLoadedAtStart(regionServer)) {
+          setRunning(false);
           waitUntilCompilersAreIdle();
           ClassInitializer.initializeRegionServerClasses();
           return;
         }
-        regionServer.warmUp(
-            () -> LoggingConfigurator.runWithoutLogging(() -> runRegionWorkload(regionServer)));
+        regionServer.warmUp();
+        LoggingConfigurator.runWithoutLogging(() -> runRegionWorkload(regionServer));
       } else {
+        if (AotCache.isInUse()) {
+          yieldToStartingCluster();
+        }
         LoggingConfigurator.runWithoutLogging(this::runFailoverWarmup);
       }
       LOGGER.info("the warm-up has finished");
     } catch (RuntimeException | AssertionError failure) {
       LOGGER.warn("the warm-up failed", failure);
+    } finally {
+      setRunning(false);
+    }
+  }
+
+  private void setRunning(boolean isRunning) {
+    if (service instanceof ShardedRegionServer regionServer) {
+      regionServer.setRunningWarmup(isRunning);
     }
   }
 
@@ -63,6 +84,15 @@ record ProcessWarmup(
       sleepFor(FIRST_LOAD_TIMEOUT);
     }
     return regionServer.hasServedLoad();
+  }
+
+  /** A master that is slow to become ready starts with its cluster, whose replays come next. */
+  private void yieldToStartingCluster() {
+    long startNanos = System.nanoTime();
+    Futures.invokeOn(loop, this::awaitReadiness).join();
+    if (System.nanoTime() - startNanos > MAX_STANDBY_START_TIME.toNanos()) {
+      sleepFor(FIRST_LOAD_TIMEOUT);
+    }
   }
 
   private void sleepFor(Duration duration) {

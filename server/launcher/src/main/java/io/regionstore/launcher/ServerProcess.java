@@ -127,6 +127,8 @@ public final class ServerProcess {
           failure -> haltWithError(Futures.unwrap(failure)));
     }
     Duration stopTimeout = settings.get(ServerSettings.STOP_TIMEOUT);
+    Optional<ProcessWarmup> warmup = createWarmup(configuration, service, loop);
+    warmup.ifPresent(ProcessWarmup::announceWarmup);
     CompletableFuture<Void> startup = Futures.invokeOn(loop, service::start);
     accessControl.ifPresent(
         control ->
@@ -158,14 +160,20 @@ public final class ServerProcess {
         configuration.role(),
         configuration.name(),
         configuration.address());
-    if (configuration.role().hostsRegions() && settings.get(ServerSettings.WARMUP_ENABLED)) {
-      new ProcessWarmup(
-              service,
-              loop,
-              settings.get(ServerSettings.REQUEST_WARMUP_ENABLED),
-              FailoverWarmup::runFailovers)
-          .start();
-    }
+    warmup.ifPresent(ProcessWarmup::start);
+  }
+
+  private static Optional<ProcessWarmup> createWarmup(
+      ServerConfiguration configuration, Service service, EventLoop loop) {
+    Settings settings = configuration.settings();
+    return configuration.role().hostsRegions() && settings.get(ServerSettings.WARMUP_ENABLED)
+        ? Optional.of(
+            new ProcessWarmup(
+                service,
+                loop,
+                settings.get(ServerSettings.REQUEST_WARMUP_ENABLED),
+                FailoverWarmup::runFailovers))
+        : Optional.empty();
   }
 
   /**

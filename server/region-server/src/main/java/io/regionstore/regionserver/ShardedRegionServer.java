@@ -113,19 +113,14 @@ public final class ShardedRegionServer implements Service {
     return invokeOnAllShards(RegionServer::stop);
   }
 
-  /**
-   * Runs {@code workload} and {@link RegionServer#warmUp} on the calling thread, which must not be
-   * an event loop. The balancer meanwhile defers its moves to this process.
-   */
-  public void warmUp(Runnable workload) {
-    shards.forEach(shard -> shard.server.setRunningWarmup(true));
-    try {
-      // The shards share the compiled code.
-      shards.getFirst().server.warmUp();
-      workload.run();
-    } finally {
-      shards.forEach(shard -> shard.server.setRunningWarmup(false));
-    }
+  /** The balancer defers its moves to a new process while this is true. Thread-safe. */
+  public void setRunningWarmup(boolean isRunningWarmup) {
+    shards.forEach(shard -> shard.server.setRunningWarmup(isRunningWarmup));
+  }
+
+  /** Runs {@link RegionServer#warmUp} on the calling thread, which must not be an event loop. */
+  public void warmUp() {
+    shards.getFirst().server.warmUp(); // The shards share the compiled code.
   }
 
   /** See {@link RegionServer#setCertificateCheck}. Each shard calls the check on its own loop. */
