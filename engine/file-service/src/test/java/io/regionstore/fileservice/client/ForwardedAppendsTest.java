@@ -136,16 +136,16 @@ class ForwardedAppendsTest {
 
   @Test
   void acknowledgesRepeatedAppendOnlyAfterItsSync() {
-    // Every append takes longer than the hedge delay, so the peers receive it twice.
-    Stream.of(forwarder, firstPeer, secondPeer).forEach(node -> node.process.pause());
+    cluster.nodes.forEach(node -> node.process.setDiskBlocked(true));
     CompletableFuture<Void> append = beginAppend(APPEND_BYTES);
     cluster.simulation.runFor(MAX_STALL);
-    firstPeer.disk.losePowerAtNextSync(() -> firstPeer.process.kill());
-    secondPeer.process.kill();
-    forwarder.disk.losePowerAtNextSync(() -> forwarder.process.kill());
-    Stream.of(forwarder, firstPeer).forEach(node -> node.process.resume());
 
-    assertThat(cluster.awaitFailure(append).getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(directCalls.getMatchCount()).isEqualTo(3);
+    assertThat(append).isNotDone();
+    cluster.nodes.forEach(node -> node.process.setDiskBlocked(false));
+    cluster.await(append);
+    cluster.runForSeconds(1);
+    assertAllReplicas();
   }
 
   @Test
