@@ -57,7 +57,8 @@ public final class ControlPlaneBenchmark implements AutoCloseable {
     this.cluster = cluster;
     this.options = options;
     this.progressListener = progressListener;
-    processes = new ControlPlaneProcesses(cluster, options.getFileCount());
+    processes =
+        new ControlPlaneProcesses(cluster, options.getRegionCount(), options.getFileCount());
     client = connectClient();
   }
 

@@ -66,7 +66,11 @@ public final class ControlPlaneOptions {
     return processCount * LightServer.SHARD_COUNT;
   }
 
+  long getRegionCount() {
+    return (long) getShardCount() * regionsPerShard;
+  }
+
   long getFileCount() {
-    return (long) getShardCount() * regionsPerShard * filesPerRegion;
+    return getRegionCount() * filesPerRegion;
   }
 }

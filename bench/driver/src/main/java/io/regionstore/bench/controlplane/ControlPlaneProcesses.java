@@ -13,10 +13,11 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /** Restarts and observes the masters and coordinators of a local cluster. Its methods block. */
-record ControlPlaneProcesses(LocalCluster cluster, long fileCount) {
+record ControlPlaneProcesses(LocalCluster cluster, long regionCount, long fileCount) {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
   private static final long BASE_HEAP_BYTES = 768 << 20;
-  private static final long MASTER_HEAP_BYTES_PER_FILE = 1_800;
+  private static final long MASTER_HEAP_BYTES_PER_FILE = 1_400;
+  private static final long MASTER_HEAP_BYTES_PER_REGION = 6_000;
   private static final long COORDINATOR_HEAP_BYTES_PER_FILE = 700;
 
   List<ProcessStatus> listProcesses(Role role) {
@@ -33,6 +34,7 @@ record ControlPlaneProcesses(LocalCluster cluster, long fileCount) {
         process.name(),
         "-Xmx"
             + ((BASE_HEAP_BYTES
+                    + (isMaster ? regionCount * MASTER_HEAP_BYTES_PER_REGION : 0)
                     + fileCount
                         * (isMaster ? MASTER_HEAP_BYTES_PER_FILE : COORDINATOR_HEAP_BYTES_PER_FILE))
                 >> 20)

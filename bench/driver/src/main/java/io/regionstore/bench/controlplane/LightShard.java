@@ -12,8 +12,10 @@ import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.ShardReport;
 import io.regionstore.protocol.SplitInTransition;
+import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
 import io.regionstore.runtime.TaskLimiter;
 import java.time.Duration;
 import java.util.Collections;
@@ -256,6 +258,10 @@ final class LightShard {
         .measureRetries(measurements.commits, () -> server.master.commit(delta))
         .thenAccept(
             response -> {
+              if (response.getGrowthRestrictionValue() != 0) {
+                throw new StoreException(
+                    ErrorCode.UNAVAILABLE, "the master's heap is too small for more regions");
+              }
               if (response.getIsCommitted()) {
                 expected.forEach(record -> recordsById.remove(record.getRegionId()));
               }

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SealedFileCache {
   /** Leaves most of the event loop's time to other work during a listing of uncached files. */
-  private static final int MAX_CONCURRENT_READS = 2;
+  private static final int MAX_CONCURRENT_READS = 4;
 
   private static final int RECORDS_PER_READ = 128;
   private static final int MAX_RELOADED_RECORD_COUNT = 2048;
