@@ -68,7 +68,10 @@ public final class ChangeStorage {
         openStore
             .apply(openedFiles)
             .scanPage(
-                ScanRequest.newBuilder().setStartKey(page.getStartKey()).build(),
+                ScanRequest.newBuilder()
+                    .setStartKey(page.getStartKey())
+                    .setAllowsLongPage(true)
+                    .build(),
                 ChangeFlushJob.SCHEMA,
                 /* nowMicros= */ 0,
                 context);

@@ -18,7 +18,7 @@ import java.util.List;
  * disjoint key ranges share one pass over each.
  */
 public final class MemtableChangeReader {
-  private static final int MAX_COST_BYTES_PER_PAGE = 512 << 10;
+  private static final int MAX_COST_BYTES_PER_PAGE = 1 << 20;
   private static final int MAX_COST_BYTES = 2 << 20;
   private static final int EXAMINED_CHANGE_COST_BYTES = 16;
 
