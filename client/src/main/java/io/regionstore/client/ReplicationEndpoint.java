@@ -27,8 +27,9 @@ import java.util.concurrent.CompletableFuture;
 @InternalApi
 public record ReplicationEndpoint(OperatorClient client, List<Address> seeds, String tableName) {
   /**
-   * Creates {@code target} as a replica of this table, unless it is one, and returns the id of the
-   * replication. {@code newId} is random. After a failure, the call can be repeated.
+   * Creates {@code target} as a replica of this table, or updates the seeds if it is one, and
+   * returns the id of the replication. {@code newId} is random. After a failure, the call can be
+   * repeated.
    */
   public CompletableFuture<Long> createReplica(ReplicationEndpoint target, long newId) {
     return target
@@ -39,8 +40,14 @@ public record ReplicationEndpoint(OperatorClient client, List<Address> seeds, St
                 tables.getSchemasList().stream()
                     .filter(table -> table.getName().equals(target.tableName))
                     .findAny()
-                    .map(this::requireReplicationId)
-                    .orElseGet(() -> createNewReplica(target, newId)));
+                    .map(
+                        table ->
+                            requireReplicationId(table)
+                                .thenCompose(id -> registerSides(target, id)))
+                    .orElseGet(
+                        () ->
+                            registerSides(target, newId)
+                                .exceptionallyCompose(failure -> undoAddition(newId, failure))));
   }
 
   private CompletableFuture<Long> requireReplicationId(TableSchema existingTable) {
@@ -63,7 +70,7 @@ public record ReplicationEndpoint(OperatorClient client, List<Address> seeds, St
             });
   }
 
-  private CompletableFuture<Long> createNewReplica(ReplicationEndpoint target, long replicationId) {
+  private CompletableFuture<Long> registerSides(ReplicationEndpoint target, long replicationId) {
     AddReplicaRequest addition =
         AddReplicaRequest.newBuilder()
             .setTableName(tableName)
@@ -96,8 +103,7 @@ public record ReplicationEndpoint(OperatorClient client, List<Address> seeds, St
             })
         .thenCompose(
             creation -> target.client.callMaster(ReplicationMethods.CREATE_REPLICA, creation, true))
-        .thenApply(schema -> replicationId)
-        .exceptionallyCompose(failure -> undoAddition(replicationId, failure));
+        .thenApply(schema -> replicationId);
   }
 
   /** After an unknown outcome, the replica may exist. */

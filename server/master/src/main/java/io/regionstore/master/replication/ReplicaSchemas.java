@@ -36,8 +36,9 @@ final class ReplicaSchemas {
     removeTargets(
         schema,
         other ->
-            other.getTableName().equals(target.getTableName())
-                && other.getSeedsList().equals(target.getSeedsList()));
+            other.getReplicationId() == target.getReplicationId()
+                || (other.getTableName().equals(target.getTableName())
+                    && other.getSeedsList().equals(target.getSeedsList())));
     checkArgument(
         schema.getReplicaTargetsCount() < MAX_TARGET_COUNT,
         "a table may have at most " + MAX_TARGET_COUNT + " replicas");

@@ -11,6 +11,7 @@ import io.regionstore.protocol.CreateTableRequest;
 import io.regionstore.protocol.DropReplicationRequest;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.PromoteReplicaRequest;
+import io.regionstore.protocol.ReplicaSource;
 import io.regionstore.protocol.ReplicationStatus;
 import io.regionstore.protocol.TableSchema;
 import java.util.concurrent.CompletableFuture;
@@ -33,9 +34,25 @@ public final class ReplicationAdmin {
         request.getTableName(), schema -> ReplicaSchemas.addTarget(schema, request.getTarget()));
   }
 
+  /** For an existing replica, it only updates the seeds of its source. */
   public CompletableFuture<TableSchema> createReplica(CreateTableRequest request) {
     SchemaRules.checkTableName(request.getSchema().getName());
-    return tableAdmin.createTable(request, ReplicaSchemas.createReplicaSchema(request.getSchema()));
+    ReplicaSource source = request.getSchema().getReplicaSource();
+    return tableAdmin
+        .createTable(request, ReplicaSchemas.createReplicaSchema(request.getSchema()))
+        .thenCompose(
+            created ->
+                tableAdmin.updateSchema(
+                    created.getName(),
+                    schema -> {
+                      if (schema.getReplicaSource().getReplicationId()
+                          == source.getReplicationId()) {
+                        schema
+                            .getReplicaSourceBuilder()
+                            .clearSeeds()
+                            .addAllSeeds(source.getSeedsList());
+                      }
+                    }));
   }
 
   /** A replica stays read-only. A table without a replication is unchanged. */

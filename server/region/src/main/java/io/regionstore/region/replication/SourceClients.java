@@ -21,9 +21,11 @@ public final class SourceClients {
   /** After this long, an unreachable source becomes an error in the status. Attempts continue. */
   private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(10);
 
+  private record SeededClient(List<String> seeds, OperatorClient client) {}
+
   private final Environment environment;
   private final Supplier<Transport> transportFactory;
-  private final Map<Long, OperatorClient> clientsByReplicationId = new HashMap<>();
+  private final Map<Long, SeededClient> clientsByReplicationId = new HashMap<>();
   private @Nullable Transport transport;
 
   /** {@code transportFactory} is called on first use, and again if it has thrown. */
@@ -33,26 +35,31 @@ public final class SourceClients {
   }
 
   public OperatorClient getClient(ReplicaSource source) {
+    SeededClient cached = clientsByReplicationId.get(source.getReplicationId());
+    if (cached != null && cached.seeds.equals(source.getSeedsList())) {
+      return cached.client;
+    }
     if (transport == null) {
       transport = transportFactory.get();
     }
-    Transport sharedTransport = transport;
-    return clientsByReplicationId.computeIfAbsent(
-        source.getReplicationId(),
-        _ ->
-            OperatorClient.fromClient(
-                RegionStoreClient.create(
-                    environment,
-                    sharedTransport,
-                    ClientOptions.forSeeds(String.join(",", source.getSeedsList()))
-                        .withOperationTimeout(OPERATION_TIMEOUT))));
+    ClientOptions options =
+        ClientOptions.forSeeds(String.join(",", source.getSeedsList()))
+            .withOperationTimeout(OPERATION_TIMEOUT);
+    OperatorClient client =
+        OperatorClient.fromClient(RegionStoreClient.create(environment, transport, options));
+    clientsByReplicationId.put(
+        source.getReplicationId(), new SeededClient(source.getSeedsList(), client));
+    if (cached != null) {
+      cached.client.close();
+    }
+    return client;
   }
 
   /** Closes the clients of all other replications. */
   public void retainClients(Set<Long> replicationIds) {
     for (long replicationId : List.copyOf(clientsByReplicationId.keySet())) {
       if (!replicationIds.contains(replicationId)) {
-        requireNonNull(clientsByReplicationId.remove(replicationId)).close();
+        requireNonNull(clientsByReplicationId.remove(replicationId)).client.close();
       }
     }
   }

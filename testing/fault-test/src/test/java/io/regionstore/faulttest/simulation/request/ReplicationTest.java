@@ -288,6 +288,21 @@ class ReplicationTest {
     assertEqualTables();
   }
 
+  @Test
+  void updatesSeedsWhenCreatedAgain() {
+    source.put("a", "1");
+    var misaddressed =
+        new ReplicationEndpoint(
+            sourceEndpoint.client(), List.of(Simulation.getDefaultAddress("absent")), TABLE);
+    source.await(misaddressed.createReplica(targetEndpoint, 1));
+    simulation.runFor(Duration.ofSeconds(15));
+    assertThat(getStatus(targetEndpoint).getState()).isEqualTo(State.FAILING);
+
+    createReplica();
+    assertEqualTables();
+    assertThat(getStatus(sourceEndpoint).getState()).isEqualTo(State.FOLLOWING);
+  }
+
   private int countSegments() {
     return target
         .await(
