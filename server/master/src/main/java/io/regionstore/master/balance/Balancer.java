@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Decides which regions move, for every {@link Reason}. See journal/slow-servers.md. */
 public final class Balancer {
@@ -41,6 +42,9 @@ public final class Balancer {
    * Evictions may exceed the limit on moves by this factor, so that a whole host drains at once.
    */
   private static final int EVICTION_LIMIT_FACTOR = 8;
+
+  /** If more processes have overdue evictions, the moves themselves overload the cluster. */
+  private static final int MAX_STALLED_PROCESS_COUNT = 2;
 
   /** It expires in the round after the one that started the eviction. */
   private static final Duration EVICTION_TIMEOUT = BALANCE_INTERVAL.multipliedBy(3).dividedBy(4);
@@ -143,6 +147,15 @@ public final class Balancer {
                 pending -> term.getNowNanos() - pending.startNanos() > EVICTION_TIMEOUT.toNanos())
             .map(RegionMover.PendingMove::move)
             .collect(Collectors.groupingBy(Move::sourceId));
+    long sourceProcessCount =
+        overdueMovesBySourceId.keySet().stream()
+            .flatMap(serverId -> Stream.ofNullable(monitor.findSession(serverId)))
+            .map(server -> server.record.getAddress())
+            .distinct()
+            .count();
+    if (sourceProcessCount > MAX_STALLED_PROCESS_COUNT) {
+      return;
+    }
     overdueMovesBySourceId.forEach(
         (serverId, moves) -> {
           ServerSession server = monitor.findSession(serverId);

@@ -9,6 +9,8 @@ import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,13 +27,15 @@ import org.jspecify.annotations.Nullable;
  * has failed once it is
  *
  * <ul>
- *   <li>silent to that probe for 1/8, and to a {@link WitnessInquiry} too,
+ *   <li>silent to that probe for 1/8, and to a {@link WitnessInquiry} too, unless the cluster has
+ *       several hosts and another peer on its host responds,
  *   <li>silent to that probe for 1, or
  *   <li>without the response for 3, as when an event loop is blocked.
  * </ul>
  *
- * <p>{@link SurvivedDelays} raise these timeouts. Time advances by at most two ticks at once, so a
- * pause of this process does not count against its peers. See journal/health-policy.md.
+ * <p>{@link SurvivedDelays} and the {@link PauseTail} raise these timeouts. Time advances by at
+ * most two ticks at once, so a pause of this process does not count against its peers. See
+ * journal/health-policy.md.
  */
 public final class FailureDetector {
   private static final int TICKS_PER_TIMEOUT = 40;
@@ -66,6 +70,8 @@ public final class FailureDetector {
   private final long tickNanos;
   private final SurvivedDelays survivedSilences;
   private final SurvivedDelays survivedResponseDelays;
+  private final PauseTail pauseTail;
+  private final Map<String, Host> hostsByName = new HashMap<>();
   private final Map<Address, Peer> peersByAddress = new LinkedHashMap<>();
   private @Nullable Listener listener;
   private boolean isTickScheduled;
@@ -78,6 +84,7 @@ public final class FailureDetector {
     timeoutNanos = context.settings().get(MasterSettings.FAILURE_TIMEOUT).toNanos();
     tickNanos = Math.ceilDiv(timeoutNanos, TICKS_PER_TIMEOUT);
     takeoverEndNanos = loop.getMonotonicNanos();
+    pauseTail = new PauseTail(loop, timeoutNanos);
     survivedSilences = new SurvivedDelays(loop, timeoutNanos);
     survivedResponseDelays = new SurvivedDelays(loop, timeoutNanos);
   }
@@ -109,8 +116,8 @@ public final class FailureDetector {
       }
       peer.isResponseDue = false;
       peer.unresponsiveNanos = 0;
+      recordLiveness(peer);
       peer.extensionNanos = extension.toNanos();
-      endSilence(peer);
     }
   }
 
@@ -152,7 +159,10 @@ public final class FailureDetector {
   }
 
   public void removePeer(Address address) {
-    peersByAddress.remove(address);
+    Peer peer = peersByAddress.remove(address);
+    if (peer != null && peer.host.peers.remove(peer) && peer.host.peers.isEmpty()) {
+      hostsByName.remove(address.host());
+    }
   }
 
   /** Returns whether {@code address} is well on its way to a verdict. */
@@ -203,7 +213,10 @@ public final class FailureDetector {
     if (silence != null && silence.durationNanos >= computeSilenceTimeoutNanos(peer, silence)) {
       long silentMillis = silence.durationNanos / 1_000_000;
       Address witness = silence.inquiry == null ? null : silence.inquiry.findConfirmingWitness();
-      if (witness != null && peer.isConnected && timeoutFactor <= 1) {
+      if (witness != null
+          && peer.isConnected
+          && timeoutFactor <= 1
+          && !isHostAlive(peer, silence)) {
         return Optional.of("silent for %d ms, also to %s".formatted(silentMillis, witness));
       }
       if (silence.durationNanos - peer.extensionNanos >= timeoutFactor * timeoutNanos) {
@@ -221,10 +234,25 @@ public final class FailureDetector {
 
   private Peer usePeer(Address address) {
     long nowNanos = loop.getMonotonicNanos();
-    Peer peer =
-        peersByAddress.computeIfAbsent(address, _ -> new Peer(address, nowNanos - timeoutNanos));
+    Peer peer = peersByAddress.computeIfAbsent(address, _ -> createPeer(address, nowNanos));
     peer.lastUseNanos = nowNanos;
     return peer;
+  }
+
+  private Peer createPeer(Address address, long nowNanos) {
+    Host host = hostsByName.computeIfAbsent(address.host(), _ -> new Host(nowNanos));
+    var peer = new Peer(address, host, nowNanos - timeoutNanos);
+    host.peers.add(peer);
+    return peer;
+  }
+
+  /**
+   * A process that is silent on a running machine is most likely collecting garbage or waiting for
+   * a CPU. A response in the first half of a tick may have been in flight at the machine's failure.
+   */
+  private boolean isHostAlive(Peer peer, Silence silence) {
+    return hostsByName.size() > 1
+        && peer.host.lastResponseNanos - silence.startNanos > tickNanos / 2;
   }
 
   private boolean isSuspect(Peer peer) {
@@ -239,7 +267,8 @@ public final class FailureDetector {
         Math.max(
             survivedSilences.computeMinTimeoutNanos(peer.address, peerCount),
             survivedResponseDelays.computeMinTimeoutNanos(peer.address, peerCount));
-    return Math.max(silence.minTimeoutNanos + peer.extensionNanos, survivedNanos);
+    long minTimeoutNanos = Math.max(silence.minTimeoutNanos, pauseTail.computeMinTimeoutNanos());
+    return Math.max(minTimeoutNanos + peer.extensionNanos, survivedNanos);
   }
 
   private boolean isWatched(Peer peer) {
@@ -259,7 +288,10 @@ public final class FailureDetector {
     long stepNanos = Math.min(loop.getMonotonicNanos() - lastTickNanos, 2 * tickNanos);
     long minUseNanos = lastTickNanos - UNUSED_PEER_TIMEOUT_FACTOR * timeoutNanos;
     isTickScheduled = false;
-    peersByAddress.values().removeIf(peer -> peer.lastUseNanos - minUseNanos < 0);
+    peersByAddress.values().stream()
+        .filter(peer -> peer.lastUseNanos - minUseNanos < 0)
+        .toList()
+        .forEach(peer -> removePeer(peer.address));
     survivedSilences.removeExpiredDelays();
     survivedResponseDelays.removeExpiredDelays();
     List<Peer> latePeers =
@@ -295,9 +327,22 @@ public final class FailureDetector {
     askWitnessesIfDue(peer, silence, silenceTimeoutNanos);
     silence.isSuspect |=
         silence.durationNanos * CONFIRMED_SILENCE_TICKS >= silenceTimeoutNanos * SUSPICION_TICKS;
-    if (listener != null
-        && !silence.isReported
+    if (!silence.isReported
         && (silence.isSuspect || isUnusual(peer, silence, silenceTimeoutNanos))) {
+      reportUnusualSilence(peer, silence);
+    }
+  }
+
+  /** First probes the other peers of the host, which either fail with it or show that it runs. */
+  private void reportUnusualSilence(Peer peer, Silence silence) {
+    if (!silence.hasProbedHost && hostsByName.size() > 1 && peer.host.peers.size() > 1) {
+      silence.hasProbedHost = true;
+      peer.host.peers.stream()
+          .filter(other -> other.silence == null && other.isConnected)
+          .toList()
+          .forEach(this::beginSilence);
+    } else if (listener != null
+        && (!isHostAlive(peer, silence) || 2 * silence.durationNanos >= timeoutNanos)) {
       silence.isReported = true;
       listener.handleSilence(peer.address);
     }
@@ -336,12 +381,12 @@ public final class FailureDetector {
 
   private void beginSilence(Peer peer) {
     long nowNanos = loop.getMonotonicNanos();
+    boolean isDuringTakeover = nowNanos - takeoverEndNanos < 0;
     peer.silence =
         new Silence(
-            nowNanos,
-            nowNanos - takeoverEndNanos < 0
-                ? timeoutNanos / 2
-                : CONFIRMED_SILENCE_TICKS * tickNanos);
+            nowNanos, isDuringTakeover ? timeoutNanos / 2 : CONFIRMED_SILENCE_TICKS * tickNanos);
+    peer.silence.isInSteadyState =
+        !isDuringTakeover && peer.isConnected && peer.extensionNanos == 0;
     sendProbe(peer, peer.silence);
   }
 
@@ -355,13 +400,23 @@ public final class FailureDetector {
           boolean hasDisconnected = peer.isConnected && failure != null;
           peer.isConnected = failure == null;
           // The caller's own call is refused too, and knows which incarnation that ends.
-          if (failure == null || StoreException.getCode(failure) == ErrorCode.CONNECTION_REFUSED) {
+          if (failure == null) {
+            recordLiveness(peer);
+          } else if (StoreException.getCode(failure) == ErrorCode.CONNECTION_REFUSED) {
             endSilence(peer);
           }
           if (hasDisconnected && listener != null) {
             listener.handleDisconnection(peer.address);
           }
         });
+  }
+
+  private void recordLiveness(Peer peer) {
+    peer.host.lastResponseNanos = loop.getMonotonicNanos();
+    if (peer.silence != null && peer.silence.isInSteadyState) {
+      pauseTail.recordSurvivedSilence(peer.silence.durationNanos);
+    }
+    endSilence(peer);
   }
 
   private void endSilence(Peer peer) {
@@ -371,8 +426,18 @@ public final class FailureDetector {
     }
   }
 
+  private static final class Host {
+    final List<Peer> peers = new ArrayList<>();
+    long lastResponseNanos;
+
+    Host(long lastResponseNanos) {
+      this.lastResponseNanos = lastResponseNanos;
+    }
+  }
+
   private static final class Peer {
     final Address address;
+    final Host host;
     long lastUseNanos;
     long lastProbeNanos;
     long watchEndNanos;
@@ -389,7 +454,8 @@ public final class FailureDetector {
     long extensionNanos;
     @Nullable Silence silence;
 
-    Peer(Address address, long lastProbeNanos) {
+    Peer(Address address, Host host, long lastProbeNanos) {
+      this.host = host;
       this.address = address;
       this.lastProbeNanos = lastProbeNanos;
       watchEndNanos = lastProbeNanos;
@@ -402,6 +468,11 @@ public final class FailureDetector {
     final long minTimeoutNanos;
     CompletableFuture<?> probe = Futures.completedVoid();
     long durationNanos;
+
+    /** Whether no takeover, start or announced work explains it. */
+    boolean isInSteadyState;
+
+    boolean hasProbedHost;
     boolean isReported;
     boolean isSuspect;
     @Nullable WitnessInquiry inquiry;

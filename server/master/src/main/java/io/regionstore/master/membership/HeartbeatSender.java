@@ -12,9 +12,11 @@ import io.regionstore.protocol.HeartbeatResponse;
 import io.regionstore.protocol.MemtableUsage;
 import io.regionstore.protocol.ShardHeartbeat;
 import io.regionstore.protocol.ShardStatus;
+import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -96,10 +98,7 @@ final class HeartbeatSender {
     List<ProcessSession> processes = parts.registry.listProcesses();
     int turnCount = Math.ceilDiv(processes.size(), MAX_HEARTBEATS_PER_ROUND);
     roundCount++;
-    processes.stream()
-        .filter(ProcessSession::isBusy)
-        .limit(MAX_WATCHED_PROCESS_COUNT)
-        .forEach(process -> parts.detector.watchPeer(process.address));
+    watchBusyProcesses(processes);
     for (int index = 0; index < processes.size(); index++) {
       ProcessSession process = processes.get(index);
       // The index changes with each death, so it selects only the first turn.
@@ -114,6 +113,17 @@ final class HeartbeatSender {
             "heartbeat");
       }
     }
+  }
+
+  /** If there are too many, one per host suffices to detect the loss of that machine. */
+  private void watchBusyProcesses(List<ProcessSession> processes) {
+    List<Address> addresses =
+        processes.stream().filter(ProcessSession::isBusy).map(it -> it.address).toList();
+    var hosts = new HashSet<String>();
+    addresses.stream()
+        .filter(it -> addresses.size() <= MAX_WATCHED_PROCESS_COUNT || hosts.add(it.host()))
+        .limit(MAX_WATCHED_PROCESS_COUNT)
+        .forEach(parts.detector::watchPeer);
   }
 
   /** Finds out without delay whether {@code process} has exited. */

@@ -62,7 +62,7 @@ class HealthPolicyTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 30, 60, 90})
   void preparesFollowersOfBusyServerWithin55MillisAndFencesItWithin165(int phaseMillis) {
-    makeServerBusy();
+    makeServerBusy(server);
     runForMillis(phaseMillis);
     NetworkRule preparations = countRequests(ClusterMethods.PREPARE_TAKEOVER);
     server.pause();
@@ -76,7 +76,7 @@ class HealthPolicyTest {
 
   @Test
   void preparesFollowersOnceForRecurringShortPauses() {
-    makeServerBusy();
+    makeServerBusy(server);
     NetworkRule preparations = countRequests(ClusterMethods.PREPARE_TAKEOVER);
 
     for (int round = 0; round < 10; round++) {
@@ -91,7 +91,7 @@ class HealthPolicyTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 30, 60, 90})
   void fencesBusyServerWithin45MillisOfItsExit(int phaseMillis) {
-    makeServerBusy();
+    makeServerBusy(server);
     runForMillis(phaseMillis);
     server.kill();
 
@@ -101,7 +101,7 @@ class HealthPolicyTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 30, 60, 90})
   void replacesPausedMasterOfBusyClusterWithin165Millis(int phaseMillis) {
-    makeServerBusy();
+    makeServerBusy(server);
     runForMillis(phaseMillis);
     cluster.getActiveMaster().pause();
 
@@ -161,6 +161,38 @@ class HealthPolicyTest {
     server.pause();
 
     assertThat(measureMillisUntilFence()).isBetween(minMillis, maxMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60, 120, 165", "150, 370, 480", "300, 490, 550", "800, 120, 165"})
+  void raisesTimeoutOfEveryServerAfterNearMissOfOne(
+      int pauseMillis, long minMillis, long maxMillis) {
+    makeServerBusy(server);
+    pauseProcesses(List.of(server), pauseMillis);
+    runForMillis(20_000);
+    SimulatedProcess otherServer = otherServers.getFirst();
+    makeServerBusy(otherServer);
+
+    otherServer.pause();
+
+    assertThat(measureMillisUntil(Failpoint.TAKEOVER_LOG_FENCED)).isBetween(minMillis, maxMillis);
+  }
+
+  @Test
+  void keepsProcessThatPausesWhileAnotherOnItsHostResponds() {
+    startServerOnSameHost();
+
+    pauseProcesses(List.of(server), 900);
+
+    assertNoRegionIsReassigned();
+  }
+
+  @Test
+  void fencesProcessWithin270MillisIfItsWholeHostIsSilent() {
+    startServerOnSameHost().pause();
+    server.pause();
+
+    assertThat(measureMillisUntil(Failpoint.TAKEOVER_LOG_FENCED)).isBetween(140L, 270L);
   }
 
   @Test
@@ -329,10 +361,17 @@ class HealthPolicyTest {
     assertThat(countServerRows()).isEqualTo(SERVER_COUNT);
   }
 
-  private void makeServerBusy() {
+  private SimulatedProcess startServerOnSameHost() {
+    Address address = server.getAddress();
+    cluster.start("server-9", new Address(address.host(), address.port() + 2));
+    runForMillis(2_000);
+    return cluster.getProcess("server-9");
+  }
+
+  private void makeServerBusy(SimulatedProcess owner) {
     ByteString key =
         cluster.listRegions().stream()
-            .filter(region -> region.getServerName().equals(server.getName()))
+            .filter(region -> region.getServerName().equals(owner.getName()))
             .findFirst()
             .orElseThrow()
             .getStartKey()
