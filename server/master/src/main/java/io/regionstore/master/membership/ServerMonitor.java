@@ -34,15 +34,24 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The rest of the master's view of the region servers. It connects the {@link ServerRegistry},
  * {@link HeartbeatSender}, {@link ReportCollector}, {@link SchemaBarrier} and {@link HealthPolicy}.
  */
 public final class ServerMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ServerMonitor.class);
+
+  // A new table avoids unhealthy processes up to the larger of these.
+  private static final int MAX_AVOIDED_PROCESS_COUNT = 3;
+  private static final double MAX_AVOIDED_PROCESS_SHARE = 0.1;
+
   /** The size of each list of regions that a takeover opens first. */
   public static final int MAX_PRIORITY_REGION_COUNT = 8_192;
 
@@ -177,6 +186,30 @@ public final class ServerMonitor {
   public List<ServerSession> listAssignableServers() {
     List<ServerSession> servers = listUndrainedServers(HealthPolicy.Health.HEALTHY);
     return servers.isEmpty() ? listUndrainedServers(HealthPolicy.Health.DEGRADED) : servers;
+  }
+
+  /**
+   * Returns the servers for the regions of a new table. A state that many processes share is mostly
+   * brief, as during their start, while a placement without them takes minutes to even out.
+   */
+  public List<ServerSession> listCreationTargets() {
+    List<ServerSession> healthyServers = listAssignableServers();
+    List<ServerSession> servers = listUndrainedServers(ServerSession::isJoined);
+    long processCount = countProcesses(servers);
+    if (healthyServers.isEmpty()
+        || processCount - countProcesses(healthyServers)
+            <= Math.max(MAX_AVOIDED_PROCESS_COUNT, MAX_AVOIDED_PROCESS_SHARE * processCount)) {
+      return healthyServers;
+    }
+    LOGGER.info(
+        "placing a new table on all servers, whose health is {} with the symptoms {}",
+        servers.stream().collect(Collectors.groupingBy(policy::getHealth, Collectors.counting())),
+        servers.stream().flatMap(it -> it.nanosBySymptom.keySet().stream()).distinct().toList());
+    return servers;
+  }
+
+  private static long countProcesses(List<ServerSession> servers) {
+    return servers.stream().map(ServerSession::getProcessAddress).distinct().count();
   }
 
   /**
@@ -415,13 +448,14 @@ public final class ServerMonitor {
   }
 
   private List<ServerSession> listUndrainedServers(HealthPolicy.Health health) {
+    return listUndrainedServers(it -> policy.getHealth(it) == health);
+  }
+
+  private List<ServerSession> listUndrainedServers(Predicate<ServerSession> condition) {
     Set<String> drainingAddresses =
         listServersToDrain().stream().map(it -> it.record.getAddress()).collect(Collectors.toSet());
     return registry.getSessions().stream()
-        .filter(
-            it ->
-                policy.getHealth(it) == health
-                    && !drainingAddresses.contains(it.record.getAddress()))
+        .filter(it -> condition.test(it) && !drainingAddresses.contains(it.record.getAddress()))
         .toList();
   }
 

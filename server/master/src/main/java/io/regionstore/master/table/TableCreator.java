@@ -208,7 +208,7 @@ public final class TableCreator {
         consumesUndoSnapshot);
     IdCounters counters = state.getCounters();
     long tableId = chooseTableId(counters.getLastTableId(), requestId);
-    var placement = new Placement(state, monitor.listAssignableServers());
+    var placement = new Placement(state, monitor.listCreationTargets());
     RegionBoundary boundary =
         RegionBoundary.newBuilder()
             .setCause(RegionBoundary.Cause.REQUEST)
