@@ -8,3 +8,41 @@
 4. whether 24 machines hold 800,000 rows/s at a p99 of 100 ms, and scale from 6.
 
 The size is that of the targets: 25 machines of 8 vCPUs, three of 4 for coordinators and masters, five of 4 for generators, and one of 8 for the stale clients.
+
+## The first run
+
+Commit `2771ea1f`, with the method of [scaling.md](../docs/scaling.md). The load began 2 s after the last server had joined.
+The audits of 68 million rows found no violation, and `check` passed. The run's percentiles mean nothing, because the faults below fell within it.
+
+**It found four defects that one machine had hidden.** For the first five minutes, a second's write p99 was 200 to 4,000 ms, where 0.1 had 84 to 91.
+
+| symptom, with no fault injected | cause | fix |
+| --- | --- | --- |
+| A table of 40,000 regions took 80 s to open, and the balancer then made 30,000 moves | About 140 servers got all regions. Probably the others were briefly suspect at the instant of the creation | A new table uses all joined servers if over a tenth are unhealthy |
+| 29 healthy servers were fenced, most after a silence of 125 to 330 ms | Lean JVMs pause that long, and among 600 one always does. An optimizing compiler at the lowest priority also delayed safepoints | The timeout follows the fleet's pauses, and a process whose host answers keeps 1 s. The compiler has nice 6 |
+| 3,900 evictions | Stolen CPU time slows a machine for a few seconds at a time | See the second run |
+| 1,320 switches to a relay | The same pauses | See the second run |
+
+The first guess for the slow minutes was one slow machine, as in earlier runs. Probes of fsync, round trips and memory showed none, and the latency fell when the moves ended.
+In the 75 s after that, the median second's write p99 was 54 ms, with 0.4 stolen cores a machine and 1.8 on the worst.
+
+| fault, at 80,000 rows/s | result |
+| --- | --- |
+| A machine loses power as 50,000 stale clients start | No failure. The last log was fenced after 1.0 s. The stale clients' slowest operation took 3.6 s |
+| That machine returns | Three of its new servers were fenced again, and a second's p99 reached 720 ms |
+| The master is killed | Its successor was active after 1.0 to 1.3 s. Six seconds later, a second's p99 was 1.2 s |
+| A machine pauses | The worst second's p99 was 1.4 s |
+| All 28 machines lose power | Writes resumed 35 s after the start, so those beyond their timeout failed. A master was active after 12 s, and the first regions were reassigned after 20 s. 44 servers were fenced again during the replay and the backlog |
+
+### Large servers
+
+24 of the machines then ran one region server each, with default settings and a 6 GiB heap, beside a generator.
+
+| | result | 0.1 |
+| --- | --- | --- |
+| 800,000 rows/s: write p99; read p99 | Held, at 232 to 285 ms; 103 to 158 ms | 107 to 261; 48 to 93 |
+| Stolen cores meanwhile, in one sample of 5 s | 0.8 on average, and 3.3 on the worst machine | 0.2 to 0.5; 1.9 to 3.0 |
+| `bulk` on 6 machines; on 24, rows/s | 1,044,000 and 1,189,000; 2,568,000, which is 54 to 62% of linear | 926,000; 2,629,000 |
+| Evictions; false failovers | 930; 2 shards | 223; none |
+
+Half of the cores were idle. Every batch reaches every machine, so the machine with the most stolen time probably sets the latency. No run without it confirms that.
