@@ -42,10 +42,9 @@ public final class Replicas {
         .build();
   }
 
-  /** Returns the parts of the record's segments that lie in its range. */
-  public static List<ReplicaSegment> narrowSegments(RegionRecord record) {
-    KeyRange range = KeyRange.of(record);
-    return record.getReplicaSegmentsList().stream()
+  /** Returns the parts of {@code segments} that lie in {@code range}. */
+  public static List<ReplicaSegment> narrowSegments(List<ReplicaSegment> segments, KeyRange range) {
+    return segments.stream()
         .filter(segment -> range.overlaps(KeyRange.of(segment.getCursor())))
         .map(segment -> narrowSegment(segment, range))
         .toList();

@@ -204,7 +204,9 @@ public final class RecordTransitions {
             daughter ->
                 daughter.toBuilder()
                     .clearReplicaSegments()
-                    .addAllReplicaSegments(Replicas.narrowSegments(daughter))
+                    .addAllReplicaSegments(
+                        Replicas.narrowSegments(
+                            daughter.getReplicaSegmentsList(), KeyRange.of(daughter)))
                     .build())
         .toList();
   }

@@ -188,6 +188,7 @@ public final class Replicator {
 
   /** A stopped replica keeps its followers' state for the last checkpoint, before its promotion. */
   private void runCheck() {
+    List.copyOf(replicasByRegion.values()).forEach(this::startDaughters);
     replicasByRegion
         .keySet()
         .removeIf(region -> !region.isOwned() || findReplicaSchema(region.getTableId()) == null);
@@ -198,7 +199,12 @@ public final class Replicator {
         replicationIds.add(schema.getReplicaSource().getReplicationId());
         host.regions().getRanges(tableId).getValues().stream()
             .filter(region -> region.isOnline() && !replicasByRegion.containsKey(region))
-            .forEach(this::startFollowers);
+            .forEach(
+                region ->
+                    startFollowers(
+                        region,
+                        Replicas.listSegments(region.getRecord()),
+                        /* needsCommit= */ false));
       }
     }
     clients.retainClients(replicationIds);
@@ -223,14 +229,27 @@ public final class Replicator {
     return schema != null && schema.hasReplicaSource() ? schema : null;
   }
 
-  private void startFollowers(Region region) {
+  /**
+   * The parent's progress is newer than its checkpoint, so the daughters search less of the
+   * memtable that they share with all other regions. It may have divisions that no record has.
+   */
+  private void startDaughters(RegionReplica parent) {
+    for (Region daughter : parent.region().getDaughters()) {
+      if (daughter.isOwned() && !replicasByRegion.containsKey(daughter)) {
+        startFollowers(
+            daughter,
+            Replicas.narrowSegments(parent.listSegments(), daughter.getRange()),
+            /* needsCommit= */ true);
+      }
+    }
+  }
+
+  private void startFollowers(Region region, List<ReplicaSegment> segments, boolean needsCommit) {
     var replica =
         new RegionReplica(region, new ReplicaAccess(host, handlers, region), new ArrayList<>());
     replicasByRegion.put(region, replica);
-    for (ReplicaSegment segment : Replicas.listSegments(region.getRecord())) {
-      replica
-          .followers()
-          .add(new SegmentFollower(host, this, replica, segment, /* needsCommit= */ false));
+    for (ReplicaSegment segment : segments) {
+      replica.followers().add(new SegmentFollower(host, this, replica, segment, needsCommit));
     }
     List.copyOf(replica.followers()).forEach(SegmentFollower::startFollowing);
   }
