@@ -67,6 +67,13 @@ public final class Replicas {
     return segments;
   }
 
+  /** Returns whether the region may still receive a change that was written under a retired rule. */
+  public static boolean expectsEarlierRetentionVersion(RegionRecord record, TableSchema schema) {
+    return isFollowing(schema)
+        && listSegments(record).stream()
+            .anyMatch(segment -> segment.getMinRetentionVersion() < schema.getRetiredRulesCount());
+  }
+
   /** Returns 0 for a segment that has never been synchronized. */
   public static long computeLagMicros(ReplicaSegment segment, long nowMicros) {
     long timeMicros = segment.getSynchronizedTimeMicros();

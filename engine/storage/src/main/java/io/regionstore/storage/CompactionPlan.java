@@ -12,22 +12,29 @@ import java.util.List;
  * @param olderFiles the elements before them, whose cells the inputs may delete or overwrite
  * @param priority comparable across regions; the highest runs first
  * @param isRequested whether a user has asked for the rewrite
+ * @param expectsEarlierRetentionVersion whether a later write may have a retention version below
+ *     the schema's, as in a replica that lags behind a change of a rule
  */
 public record CompactionPlan(
     List<FileReference> inputs,
     List<FileReference> olderFiles,
     double priority,
-    boolean isRequested) {
+    boolean isRequested,
+    boolean expectsEarlierRetentionVersion) {
   public static final double DEFERRABLE_PRIORITY = 0;
   public static final double MAX_DEFERRABLE_MERGE_PRIORITY = 0.05;
 
   public CompactionPlan(
       List<FileReference> inputs, List<FileReference> olderFiles, double priority) {
-    this(inputs, olderFiles, priority, /* isRequested= */ false);
+    this(inputs, olderFiles, priority, /* isRequested= */ false, /* expectsEarlierRetentionVersion= */ false);
   }
 
   CompactionPlan markRequested() {
-    return new CompactionPlan(inputs, olderFiles, priority, /* isRequested= */ true);
+    return new CompactionPlan(inputs, olderFiles, priority, /* isRequested= */ true, expectsEarlierRetentionVersion);
+  }
+
+  public CompactionPlan withExpectsEarlierRetentionVersion(boolean isExpected) {
+    return new CompactionPlan(inputs, olderFiles, priority, isRequested, isExpected);
   }
 
   /** Returns a plan for the elements of {@code files} in [startIndex, endIndex). */

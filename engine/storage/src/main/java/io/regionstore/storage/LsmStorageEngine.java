@@ -353,6 +353,7 @@ public final class LsmStorageEngine implements StorageEngine {
     // A retention version is resolved only by a merge that sees all of it.
     boolean keepsDeletes =
         !plan.includesOldestFile()
+            || plan.expectsEarlierRetentionVersion()
             || ((LsmRegionStore) store).getMinRetentionVersionAbove(plan.inputs())
                 < RetentionVersions.getCurrent(schema);
     long minOperationTimeNanos = getMinOperationTimeNanos(times);

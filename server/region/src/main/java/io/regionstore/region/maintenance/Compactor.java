@@ -16,6 +16,7 @@ import io.regionstore.region.core.Job;
 import io.regionstore.region.core.Region;
 import io.regionstore.region.core.RegionSettings;
 import io.regionstore.runtime.Failpoint;
+import io.regionstore.protocol.Replicas;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Throttle;
 import io.regionstore.storage.CompactionPlan;
@@ -207,14 +208,16 @@ public final class Compactor {
     var erasurePolicy = new ErasurePolicy(host);
     UnaryOperator<FileReference> annotator =
         erasurePolicy.createOutputAnnotator(region.getRecord(), plan, isRequested);
+    TableSchema schema = host.getSchema(region.getTableId());
     return host.engine()
         .compact(
             region.getStore(),
-            plan,
+            plan.withExpectsEarlierRetentionVersion(
+                Replicas.expectsEarlierRetentionVersion(region.getRecord(), schema)),
             () ->
                 host.regions().getRanges(region.getTableId()).getValues().stream()
                     .flatMap(hosted -> hosted.getRecord().getFilesList().stream()),
-            host.getSchema(region.getTableId()),
+            schema,
             host.getStorageTimes(),
             erasurePolicy.getMaxResultTimeNanos())
         .thenApply(

@@ -182,6 +182,8 @@ final class SegmentFollower {
     return lower.toBuilder()
         .setCursor(lower.getCursor().toBuilder().setEndKey(upper.getCursor().getEndKey()))
         .setLocalPosition(Math.max(lower.getLocalPosition(), upper.getLocalPosition()))
+        .setMinRetentionVersion(
+            Math.min(lower.getMinRetentionVersion(), upper.getMinRetentionVersion()))
         .setCompletePosition(Math.min(lower.getCompletePosition(), upper.getCompletePosition()))
         .setSynchronizedTimeMicros(
             Math.min(lower.getSynchronizedTimeMicros(), upper.getSynchronizedTimeMicros()))
@@ -225,6 +227,9 @@ final class SegmentFollower {
                   segment.toBuilder()
                       .setCursor(result.getCursor())
                       .setLocalPosition(host.timestamps().getLastTimestampMicros(tableId));
+              if (result.getIsCaughtUp()) {
+                next.setMinRetentionVersion(page.schema().getMessage().getRetiredRulesCount());
+              }
               if (!result.getCursor().hasCopyKey()) {
                 next.setCompletePosition(
                     Math.max(1, Math.max(segment.getCompletePosition(), position)));

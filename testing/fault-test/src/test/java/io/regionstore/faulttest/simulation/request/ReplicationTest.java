@@ -29,6 +29,7 @@ import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -109,6 +110,52 @@ class ReplicationTest {
     simulation.runFor(Duration.ofSeconds(10));
     assertEqualTables();
     assertThat(target.readVersions("a")).containsExactly("3", "2");
+  }
+
+  @Test
+  void keepsVersionEvictedWhenCompactedBehindRelaxedLimit() {
+    alterSource(new TableChange.SetRetention(FAMILY, Retention.keepVersions(1)));
+    source.put("a", "evicted");
+
+    compactReplicaBehindRuleChange(
+        RowMutation.create("a").setCell(FAMILY, "q", "kept"), Retention.keepVersions(3));
+
+    assertThat(target.readVersions("a")).containsExactly("kept");
+  }
+
+  @Test
+  void losesNoVersionWhenCompactedBehindTightenedLimit() {
+    alterSource(new TableChange.SetRetention(FAMILY, Retention.KEEP_ALL));
+    source.await(
+        source.table.mutate(
+            RowMutation.create("a")
+                .setCell(FAMILY, "q", 1, "kept")
+                .setCell(FAMILY, "q", 2, "deleted")));
+
+    compactReplicaBehindRuleChange(
+        RowMutation.create("a").deleteColumn(FAMILY, new byte[] {'q'}, 2, 3),
+        Retention.keepVersions(1));
+
+    assertThat(target.readVersions("a")).containsExactly("kept");
+  }
+
+  @Test
+  void removesEvictedVersionsOnceCaughtUpWithRuleChange() {
+    alterSource(new TableChange.SetRetention(FAMILY, Retention.KEEP_ALL));
+    createReplica();
+    simulation.runFor(SETTLING_TIME);
+    var random = new Random(1);
+    for (int index = 0; index < 10; index++) {
+      byte[] value = new byte[10_000];
+      random.nextBytes(value);
+      source.await(source.table.mutate(RowMutation.create("a").setCell(FAMILY, "q", value)));
+    }
+    alterSource(new TableChange.SetRetention(FAMILY, Retention.keepVersions(1)));
+    simulation.runFor(Duration.ofSeconds(10));
+
+    target.await(target.admin.compactTable(TABLE));
+
+    assertThat(target.findRegion("a").sizeBytes()).isBetween(10_000L, 20_000L);
   }
 
   @Test
@@ -317,6 +364,29 @@ class ReplicationTest {
                     MetadataRow.parser(), row.getCells().getFirst().value(), "a row"))
         .mapToInt(row -> row.getRegion().getReplicaSegmentsCount())
         .sum();
+  }
+
+  /** The replica adopts {@code newRule} and compacts before it receives {@code earlierWrite}. */
+  private void compactReplicaBehindRuleChange(RowMutation earlierWrite, Retention newRule) {
+    createReplica();
+    assertEqualTables();
+    String ownerHost = source.findOwner("a").getAddress().host();
+    NetworkRule partition =
+        simulation
+            .getNetwork()
+            .dropMessages(
+                source
+                    .cluster
+                    .matchMessagesWith(target.cluster)
+                    .and(message -> message.source().host().equals(ownerHost)));
+    source.await(source.table.mutate(earlierWrite));
+    alterSource(new TableChange.SetRetention(FAMILY, newRule));
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(target.await(target.admin.describeTable(TABLE)))
+        .isEqualTo(source.await(source.admin.describeTable(TABLE)));
+    target.await(target.admin.compactTable(TABLE));
+    partition.remove();
+    simulation.runFor(Duration.ofSeconds(30));
   }
 
   private long createReplica() {
