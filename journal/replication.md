@@ -32,5 +32,6 @@ A snapshot has no position per range, and would hold files for the length of the
 and then the next page of rows, so both are at one position. A repeated copy overwrites rows and deletes the absent ones page by page. Clearing the range first would be simpler, but would destroy the only other copy while the source is in doubt.
 
 The replica adopts the source's family ids and retired rules, so logged mutations need no translation. A relaxed age limit is the exception: the replica may have erased cells before it learns of that, so it copies again.
+A compaction also [keeps retention versions apart](streams-and-replicas-check.md) while earlier changes can still arrive.
 
 None of the rejected options was built.

@@ -67,7 +67,9 @@ public final class Replicas {
     return segments;
   }
 
-  /** Returns whether the region may still receive a change that was written under a retired rule. */
+  /**
+   * Returns whether the region may still receive a change that was written under a retired rule.
+   */
   public static boolean expectsEarlierRetentionVersion(RegionRecord record, TableSchema schema) {
     return isFollowing(schema)
         && listSegments(record).stream()

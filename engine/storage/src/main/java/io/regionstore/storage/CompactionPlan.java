@@ -26,11 +26,17 @@ public record CompactionPlan(
 
   public CompactionPlan(
       List<FileReference> inputs, List<FileReference> olderFiles, double priority) {
-    this(inputs, olderFiles, priority, /* isRequested= */ false, /* expectsEarlierRetentionVersion= */ false);
+    this(
+        inputs,
+        olderFiles,
+        priority,
+        /* isRequested= */ false,
+        /* expectsEarlierRetentionVersion= */ false);
   }
 
   CompactionPlan markRequested() {
-    return new CompactionPlan(inputs, olderFiles, priority, /* isRequested= */ true, expectsEarlierRetentionVersion);
+    return new CompactionPlan(
+        inputs, olderFiles, priority, /* isRequested= */ true, expectsEarlierRetentionVersion);
   }
 
   public CompactionPlan withExpectsEarlierRetentionVersion(boolean isExpected) {

@@ -56,12 +56,19 @@ final class PageApplier {
         KeyRange range = KeyRange.copyOf(changes.copyKey(), changes.copyEndKey());
         return replica
             .applyEntries(entries)
-            .thenCompose(_ -> replica.deleteRange(range))
+            .thenCompose(_ -> applyRangeDelete(range))
             .thenCompose(_ -> applyChanges(changes));
       }
       writeEntry(entries, changes.copyKey(), changes.getPosition(), changes.wrapMutations());
     }
     return replica.applyEntries(entries);
+  }
+
+  /** One region here can receive the range deletes of many, and so exceed a region's limit. */
+  private CompletableFuture<Void> applyRangeDelete(KeyRange range) {
+    return replica
+        .tryDeleteRange(range)
+        .thenCompose(isDeleted -> isDeleted ? Futures.completedVoid() : deleteAbsentRows(range));
   }
 
   private CompletableFuture<Void> applyCopiedRows() {
@@ -79,7 +86,11 @@ final class PageApplier {
     return deleteAbsentRows(copiedRange).thenCompose(_ -> replica.applyEntries(encodeCopiedRows()));
   }
 
-  /** A repeated copy replaces rows one by one, so the replica stays usable throughout. */
+  /**
+   * Deletes the rows of {@code range} that are not in {@link #copiedRows}. A repeated copy replaces
+   * rows one by one, so the replica stays usable throughout. The deletes have retention version 0,
+   * because later changes may have an earlier one than the page's schema.
+   */
   private CompletableFuture<Void> deleteAbsentRows(KeyRange range) {
     return replica
         .scanKeys(range)
@@ -92,7 +103,11 @@ final class PageApplier {
                     if (copiedRows.containsKey(key)) {
                       replacedKeys.add(key);
                     } else {
-                      writeCopy(entries, key, /* isReplaced= */ true, ByteBuffer.allocate(0));
+                      writeEntry(
+                          entries,
+                          key.toByteArray(),
+                          PackedChanges.NO_SOURCE_POSITION,
+                          ByteBuffer.wrap(DELETE_ROW));
                     }
                   });
               return replica

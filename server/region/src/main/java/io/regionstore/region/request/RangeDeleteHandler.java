@@ -227,12 +227,13 @@ public final class RangeDeleteHandler {
         || request.getOperationTimeNanos() > host.getMaxOperationTimeNanos(discardedTimeNanos)) {
       return Rejections.createStaleOperationId(discardedTimeNanos);
     }
-    List<RangeDeleteChange> changes = record.getChangeHistory().getRangeDeletesList();
-    if (changes.stream().mapToLong(RangeDeleteChange::getSerializedSize).sum()
-        > MAX_TOMBSTONE_BYTES) {
+    if (isChangeHistoryFull(record)) {
       return Rejections.createOverloaded(
           "the change stream of regionId=%d retains %d range deletes, which reach the limit of %d bytes: wait for their expiry, or shorten the change retention"
-              .formatted(record.getRegionId(), changes.size(), MAX_TOMBSTONE_BYTES));
+              .formatted(
+                  record.getRegionId(),
+                  record.getChangeHistory().getRangeDeletesCount(),
+                  MAX_TOMBSTONE_BYTES));
     }
     if (RangeTombstones.sumEncodedSizes(record.getRangeTombstonesList()) > MAX_TOMBSTONE_BYTES
         && RangeTombstones.sumEncodedSizes(RangeTombstones.listMasking(record))
@@ -242,6 +243,14 @@ public final class RangeDeleteHandler {
               .formatted(record.getRegionId(), record.getRangeTombstonesCount()));
     }
     return null;
+  }
+
+  /** Returns whether the region rejects range deletes until those of its stream expire. */
+  static boolean isChangeHistoryFull(RegionRecord record) {
+    return record.getChangeHistory().getRangeDeletesList().stream()
+            .mapToLong(RangeDeleteChange::getSerializedSize)
+            .sum()
+        > MAX_TOMBSTONE_BYTES;
   }
 
   private DeleteRangeResponse createSuccess(DeleteRangeRequest request, RangeTombstone tombstone) {

@@ -8,7 +8,6 @@ import io.regionstore.protocol.ChangeCursor;
 import io.regionstore.protocol.ChangeQuery;
 import io.regionstore.protocol.ChangeResult;
 import io.regionstore.protocol.DeleteRangeRequest;
-import io.regionstore.protocol.DeleteRangeResponse;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.ReadChangesRequest;
 import io.regionstore.protocol.Rejection;
@@ -100,8 +99,11 @@ public final class ReplicaAccess {
         .thenAccept(_ -> {});
   }
 
-  /** {@code range} lies within the region. */
-  public CompletableFuture<Void> deleteRange(KeyRange range) {
+  /**
+   * Completes with false, and deletes nothing, if the region's stream is at its limit of range
+   * deletes. {@code range} lies within the region.
+   */
+  public CompletableFuture<Boolean> tryDeleteRange(KeyRange range) {
     return repeatWhileRejected(
             schema ->
                 handlers.rangeDeletes.deleteRange(
@@ -115,8 +117,10 @@ public final class ReplicaAccess {
                             TimeUnit.MICROSECONDS.toNanos(host.cluster().getUptimeMicros()))
                         .build(),
                     _ -> requireSchema()),
-            DeleteRangeResponse::hasRejection)
-        .thenAccept(_ -> {});
+            response ->
+                response.hasRejection()
+                    && !RangeDeleteHandler.isChangeHistoryFull(region.getRecord()))
+        .thenApply(response -> !response.hasRejection());
   }
 
   /** Returns the first page of the stored keys in {@code range}. */

@@ -277,6 +277,24 @@ class ReplicationTest {
   }
 
   @Test
+  void followsMoreRangeDeletesThanOneRegionRetains() {
+    createReplica();
+    source.splitAt("b");
+    for (String regionPrefix : List.of("a", "b")) {
+      for (int index = 10; index < 50; index++) {
+        String prefix = regionPrefix + index + "x".repeat(4_000);
+        source.put(prefix + "1", "deleted");
+        source.put(prefix + "2", "deleted");
+        source.await(source.table.deletePrefix(prefix));
+      }
+      source.put(regionPrefix, "kept");
+    }
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(target.scanValues(TABLE)).containsExactly("kept", "kept");
+  }
+
+  @Test
   void joinsSegmentsAfterSourceMerges() {
     createReplica();
     source.splitAt("m");
