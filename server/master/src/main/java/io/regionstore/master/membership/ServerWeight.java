@@ -12,6 +12,9 @@ public final class ServerWeight {
   /** A single pause that the failure detector tolerates affects at most two samples. */
   private static final int SLOW_SCORE_LIMIT = 3;
 
+  /** Outlasts most episodes in which a virtual machine's host withholds its CPUs. */
+  private static final int SUSTAINED_SLOW_SCORE_LIMIT = 20;
+
   /** Above this mean delay, any request to the server is slow. Bulk transfers can cause less. */
   private static final double DRAIN_HEARTBEAT_DELAY_MILLIS = 30;
 
@@ -40,6 +43,8 @@ public final class ServerWeight {
 
   private double value = 1;
   private int slowScore;
+  private boolean requiresSustainedSlowness;
+  private boolean hasSlowEpisode;
   private boolean isOutlier;
   private int saturatedSampleCount;
   private boolean isDemoted;
@@ -79,6 +84,16 @@ public final class ServerWeight {
     return isDemoted && isOutlier;
   }
 
+  /** Returns whether the last sample was a slow one that would ordinarily lower the weight. */
+  boolean hasSlowEpisode() {
+    return hasSlowEpisode;
+  }
+
+  /** While this is true, the weight falls only after {@link #SUSTAINED_SLOW_SCORE_LIMIT}. */
+  void setRequiresSustainedSlowness(boolean requiresSustainedSlowness) {
+    this.requiresSustainedSlowness = requiresSustainedSlowness;
+  }
+
   /** Ends a demotion or a slow start. */
   public void resetWeight() {
     value = 1;
@@ -103,16 +118,20 @@ public final class ServerWeight {
       boolean isTransient,
       double maxDecrease) {
     isOutlier = sample.isOutlier(median);
+    hasSlowEpisode = false;
     boolean isSaturated = sample.isSaturationOutlier(median);
     saturatedSampleCount = isSaturated ? saturatedSampleCount + 1 : 0;
     if (isOutlier) {
       healthySampleCount = Math.max(0, healthySampleCount - SLOW_SCORE_LIMIT);
       // Ordinary balancing relieves a server that is saturated only because it has more load.
       boolean isExempt = isTransient || (isSaturated && !sample.hasLowSpeed(median));
-      if (!isWarmingUp
-          && !sample.isLoadOutlier(median)
-          && (sample.isStalled() || !isExempt)
-          && ++slowScore == SLOW_SCORE_LIMIT) {
+      hasSlowEpisode =
+          !isWarmingUp
+              && !sample.isLoadOutlier(median)
+              && (sample.isStalled() || !isExempt)
+              && ++slowScore >= SLOW_SCORE_LIMIT;
+      if (hasSlowEpisode
+          && (!requiresSustainedSlowness || slowScore >= SUSTAINED_SLOW_SCORE_LIMIT)) {
         slowScore = 0;
         demoteTo(Math.max(computeReducedValue(sample, median), value - maxDecrease));
       }

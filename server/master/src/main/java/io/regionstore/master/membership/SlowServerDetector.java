@@ -1,7 +1,9 @@
 package io.regionstore.master.membership;
 
 import io.regionstore.runtime.MetricSink;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,7 +15,20 @@ public final class SlowServerDetector {
   /** Demotions at most double the load of the other servers. */
   private static final double MAX_LOST_WEIGHT_SHARE = 0.5;
 
+  // In a large cluster they take the larger of this share, and the weight of this many hosts.
+  private static final double LARGE_CLUSTER_LOST_WEIGHT_SHARE = 0.1;
+  private static final double MAX_LOST_HOST_COUNT = 2;
+
+  /** Slow episodes are common once this share of the other hosts, or one, has had one recently. */
+  private static final double COMMON_EPISODE_HOST_SHARE = 0.02;
+
+  private static final int EPISODE_RETENTION_SAMPLE_COUNT = 60;
+
+  /** For each host with a recent slow episode, the index of the last such sample. */
+  private final Map<String, Long> episodeIndexesByHost = new HashMap<>();
+
   private final ServerMonitor monitor;
+  private long sampleIndex;
   private LatencySample median = LatencySample.EMPTY;
   private long demotionCount;
 
@@ -27,8 +42,18 @@ public final class SlowServerDetector {
     median =
         LatencySample.computeMedian(
             servers.stream().map(server -> server.latency.takeSample()).toList());
+    long hostCount = servers.stream().map(server -> server.address.host()).distinct().count();
+    double maxLostShare =
+        Math.clamp(
+            MAX_LOST_HOST_COUNT / (double) hostCount,
+            LARGE_CLUSTER_LOST_WEIGHT_SHARE,
+            MAX_LOST_WEIGHT_SHARE);
+    sampleIndex++;
+    episodeIndexesByHost
+        .values()
+        .removeIf(index -> sampleIndex - index > EPISODE_RETENTION_SAMPLE_COUNT);
     double maxDecrease =
-        MAX_LOST_WEIGHT_SHARE * servers.size()
+        maxLostShare * servers.size()
             - servers.stream().mapToDouble(server -> server.weight.getLostWeight()).sum();
     ReplayPeriod replayPeriod = monitor.getReplayPeriod();
     for (ServerSession server : servers) {
@@ -39,12 +64,16 @@ public final class SlowServerDetector {
           movingServerIds.contains(server.getId())
               || replayPeriod.isBalancingSuspended()
               || (hasGrace && sample.isOutlier(median));
+      server.weight.setRequiresSustainedSlowness(areEpisodesCommon(server, hostCount));
       server.weight.update(
           sample,
           median,
           server.getStatus().getIsWarmingUp(),
           isTransient,
           Math.max(0, maxDecrease));
+      if (server.weight.hasSlowEpisode()) {
+        episodeIndexesByHost.put(server.address.host(), sampleIndex);
+      }
       if (server.weight.getValue() < previousWeight) {
         maxDecrease -= previousWeight - server.weight.getValue();
         demotionCount++;
@@ -57,6 +86,14 @@ public final class SlowServerDetector {
             median);
       }
     }
+  }
+
+  /** Where slowness moves from host to host, an eviction costs more than the episode would. */
+  private boolean areEpisodesCommon(ServerSession server, long hostCount) {
+    int otherHostCount =
+        episodeIndexesByHost.size()
+            - (episodeIndexesByHost.containsKey(server.address.host()) ? 1 : 0);
+    return otherHostCount >= Math.max(1, COMMON_EPISODE_HOST_SHARE * (double) hostCount);
   }
 
   /** Returns whether {@code server} has a stall that its load would not cause on a new owner. */

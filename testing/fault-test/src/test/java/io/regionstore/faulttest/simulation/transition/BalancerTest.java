@@ -66,6 +66,19 @@ class BalancerTest {
   }
 
   @Test
+  void evictsOnlyForSustainedSlownessAfterAnotherHostsEpisode() {
+    startLoad(REGION_COUNT);
+    pauseRepeatedly(List.of(servers.getLast()), 8);
+    runForSeconds(5);
+    assertThat(servers.getLast().readGauge("hosted.regions")).isZero();
+
+    pauseRepeatedly(List.of(server), 15);
+    assertThat(countRegions()).isGreaterThanOrEqualTo(REGION_COUNT / 4);
+    pauseRepeatedly(List.of(server), 12);
+    assertThat(countRegions()).isZero();
+  }
+
+  @Test
   void keepsRegionsOffServerThatIsStoppedRepeatedly() {
     startLoad(REGION_COUNT);
     runForSeconds(30); // A younger process would get a slow start.
