@@ -14,7 +14,7 @@ The size is that of the targets: 25 machines of 8 vCPUs, three of 4 for coordina
 Commit `2771ea1f`, with the method of [scaling.md](../docs/scaling.md). The load began 2 s after the last server had joined.
 The audits of 68 million rows found no violation, and `check` passed. The run's percentiles mean nothing, because the faults below fell within it.
 
-**It found four defects that one machine had hidden.** For the first five minutes, a second's write p99 was 200 to 4,000 ms, where 0.1 had 84 to 91.
+**It found four defects that one machine had hidden.** For the first five minutes, a second's write p99 was 200 to 4,000 ms, where `c161bf2` had 84 to 91.
 
 | symptom, with no fault injected | cause | fix |
 | --- | --- | --- |
@@ -32,13 +32,13 @@ In the 75 s after that, the median second's write p99 was 54 ms, with 0.4 stolen
 | That machine returns | Three of its new servers were fenced again, and a second's p99 reached 720 ms |
 | The master is killed | Its successor was active after 1.0 to 1.3 s. Six seconds later, a second's p99 was 1.2 s |
 | A machine pauses | The worst second's p99 was 1.4 s |
-| All 28 machines lose power | Writes resumed 35 s after the start, so those beyond their timeout failed. A master was active after 12 s, and the first regions were reassigned after 20 s. 44 servers were fenced again during the replay and the backlog |
+| All 28 machines lose power | Writes resumed 35 s after the start, so those beyond their timeout failed. A master was active after 12 s, and the first regions were reassigned after 20 s. About 44 servers were fenced again during the replay and the backlog |
 
 ### Large servers
 
 24 of the machines then ran one region server each, with default settings and a 6 GiB heap, beside a generator.
 
-| | result | 0.1 |
+| | result | `c161bf2` |
 | --- | --- | --- |
 | 800,000 rows/s: write p99; read p99 | Held, at 232 to 285 ms; 103 to 158 ms | 107 to 261; 48 to 93 |
 | Stolen cores meanwhile, in one sample of 5 s | 0.8 on average, and 3.3 on the worst machine | 0.2 to 0.5; 1.9 to 3.0 |
