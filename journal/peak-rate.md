@@ -104,7 +104,7 @@ and 28 to 51 with them. **A small loss at low rates is not excluded.**
 ## On a quiet host
 
 **Wrong guess:** that 360,000 rows/s was the limit. Within the hour, with no other work on the machine and no stolen time, `c161bf2` held 360,000 at a write p99 of 19 ms and 14.8 µs a row.
-It then held [400,000 in three runs of three](../docs/performance.md#the-main-job), at 13.6 to 13.9 µs. The host alone thus moves a row's cost by a quarter.
+It then held [400,000 in three runs of three](#the-runs-on-the-quiet-host), at 13.6 to 13.9 µs. The host alone thus moves a row's cost by a quarter.
 The older code had no run in that period, so the difference from the figures below is **not** a measured gain of the changes.
 
 `7367631` adds range deletes, the erasure deadline and backups. One full run held 400,000 rows/s at a write p99 of 24.2 ms and 14.05 µs a row, with 15.9, 16.5 and 16.7 files a region.
@@ -162,7 +162,7 @@ Each column is one run. The first three are consecutive.
 ## The runs on the quiet host
 
 `c161bf2` ran three times in a row for 3 minutes, without a failed operation or stolen CPU time. The manual published this rate as sustained,
-which was wrong for ordinary hosts: [no later series reproduced it](../docs/performance.md#the-main-job).
+which was wrong for ordinary hosts: [no later series reproduced it](#other-figures-of-c161bf2-and-030-against-020).
 
 | measure | run 1 | run 2 | run 3 |
 | --- | --- | --- | --- |
@@ -177,3 +177,17 @@ which was wrong for ordinary hosts: [no later series reproduced it](../docs/perf
 | Server CPU, µs a row | 13.9 | 13.8 | 13.6 |
 | Disk bytes written a row | 1,092 | 1,083 | 1,085 |
 | Resident GiB, all servers | 10.1 | 9.5 | 10.2 |
+
+## Other figures of c161bf2, and 0.3.0 against 0.2.0
+
+- 200,000 single-row writes a second (`--batch-size 1 --warmup 45s`) had a write p99 of 12 ms, at 22 µs a row, in one run of 60 s.
+- At 80,000 rows/s, three runs (`--vehicles 200000 --warmup 35s --duration 30s`) had a write p99 of 8.5 to 17 ms, a longest stall of 11 to 48 ms in about 32 splits, and 6.5 GiB resident.
+
+The releases ran alternately with the full fleet, for 40 or 45 s after 45 or 50 s. Neither held 400,000 rows/s.
+
+| rows/s | release | write p99 of three runs, ms | server µs a row |
+| --- | --- | --- | --- |
+| 280,000 | 0.3.0 | 40; 36; 71 | 24.4; 23.0; 24.7 |
+| 280,000 | 0.2.0 | 75; 30; 25 | 25.3; 23.0; 21.0 |
+| 400,000 | 0.3.0 | 245; twice behind, with failed operations | 19.1; 20.5; 22.1 |
+| 400,000 | 0.2.0 | 216; 131; once behind | 18.6; 18.7; 20.8 |

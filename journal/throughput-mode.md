@@ -91,3 +91,15 @@ One run switched these on one server at 70,000 rows/s, with all processes on 3 s
 Coalescing took the client from 8.6 to 7.8 µs.
 
 Paced reads share multi-scans, and one block miss repeated every scan of such a request. The finished pages are now kept. That was not measured alone.
+
+## A closed loop
+
+40 operations in flight on one region server, with all processes on 3 cores of a busy machine. **One run** switched every 10 s, and cells are medians of 21 seconds.
+
+| throughput mode, with paced requests | rows/s |
+| --- | --- |
+| Never | 55,000 |
+| Always | 43,000 |
+| **As the policy selects** | 52,000 |
+
+So the mode would cost this loop a fifth, and the policy avoids most of that. The rate lay around the mode's threshold, so the run does not show how much of that is due to the comparison with the baseline.
