@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -343,13 +344,14 @@ class LogFollowerTest {
       }
     }
     shipRows();
+    // The codec finds the records by strings that occur once in each.
+    String state = new String(new Random(1).ints(350, 'g', 'z').toArray(), 0, 350);
     var expectedValues = new ArrayList<String>();
     for (int batchIndex = 0; batchIndex < 20; batchIndex++) {
       var rows = new ArrayList<RowMutation>();
       for (int count = 0; count < 250; count++) {
         int index = expectedValues.size();
-        expectedValues.add(
-            "{\"reading\":%06d,\"state\":\"%s\"}".formatted(index, "parked ".repeat(50)));
+        expectedValues.add("{\"reading\":%06d,\"state\":\"%s\"}".formatted(index, state));
         rows.add(
             RowMutation.create("%06d".formatted(index))
                 .setCell(FAMILY, "q", expectedValues.getLast()));
