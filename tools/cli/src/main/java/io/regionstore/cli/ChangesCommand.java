@@ -4,11 +4,14 @@ import io.regionstore.client.Cell;
 import io.regionstore.client.Change;
 import io.regionstore.client.ChangeBatch;
 import io.regionstore.client.ChangeToken;
+import io.regionstore.client.InvalidRequestException;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.Table;
 import io.regionstore.protocol.ByteText;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.runtime.DurableFiles;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -82,14 +85,14 @@ final class ChangesCommand extends ClientCommand.ForTable {
     }
   }
 
-  private ChangeToken findStartToken(Table table) throws IOException {
+  private ChangeToken findStartToken(Table table) {
     KeyRange range = rangeArguments.requireNonEmptyRange(command);
     if (tokenFile == null || Files.notExists(tokenFile)) {
       ChangeToken oldest =
           table.getOldestChangeToken(range.start().toByteArray(), range.end().toByteArray());
       return startTimeMicros == null ? oldest : oldest.withStartPosition(startTimeMicros);
     }
-    ChangeToken token = ChangeToken.parse(Files.readString(tokenFile).strip());
+    ChangeToken token = readToken(tokenFile);
     KeyRange tokenRange = KeyRange.copyOf(token.getStartKey(), token.getEndKey());
     if (!range.equals(KeyRange.ALL) && !range.equals(tokenRange)) {
       throw new ParameterException(
@@ -100,10 +103,31 @@ final class ChangesCommand extends ClientCommand.ForTable {
     return token;
   }
 
-  private void saveToken(ChangeToken token) throws IOException {
-    if (tokenFile != null) {
+  private static ChangeToken readToken(Path file) {
+    try {
+      return ChangeToken.parse(Files.readString(file).strip());
+    } catch (IOException | InvalidRequestException failure) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          "cannot read a token from --token-file=%s, which must be as this command wrote it: %s"
+              .formatted(file, failure.getMessage()),
+          failure);
+    }
+  }
+
+  private void saveToken(ChangeToken token) {
+    if (tokenFile == null) {
+      return;
+    }
+    try {
       DurableFiles.replaceFile(
           tokenFile.toAbsolutePath(), (token + "\n").getBytes(StandardCharsets.US_ASCII));
+    } catch (IOException failure) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          "cannot write --token-file=%s, whose directory must exist and be writable: %s"
+              .formatted(tokenFile, failure),
+          failure);
     }
   }
 

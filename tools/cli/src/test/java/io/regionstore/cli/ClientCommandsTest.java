@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
@@ -89,6 +90,19 @@ class ClientCommandsTest {
     assertThat(cluster.queryField(command, "key")).isEmpty();
     assertThat(cluster.queryField("changes streamed --start-time " + positions.getFirst(), "key"))
         .containsExactly("b");
+  }
+
+  @Test
+  void namesUnusableTokenFileAndKeepsIt(@TempDir Path directory) throws IOException {
+    cluster.execute("table create tokens --family f --change-retention 1h").expectSuccess();
+    Path textFile =
+        Files.writeString(directory.resolve("text"), "no token", StandardCharsets.UTF_16);
+
+    for (Path file : List.of(directory, textFile, directory.resolve("missing/token"))) {
+      cluster.execute("changes tokens --token-file " + file).expectError(1, "--token-file=" + file);
+    }
+
+    assertThat(textFile).content(StandardCharsets.UTF_16).isEqualTo("no token");
   }
 
   @Test
