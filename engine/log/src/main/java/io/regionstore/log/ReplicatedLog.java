@@ -63,6 +63,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
   private final BatchQueue batches;
   private final DictionaryWriter dictionaries;
   private final BarrierQueue barriers;
+  private final StallFilter stallFilter;
   private final SendPacer appendPacer;
   private final SendPacer barrierPacer;
   private final CompletableFuture<WriteAheadLog> startedFuture = new CompletableFuture<>();
@@ -101,6 +102,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     this.dictionaries =
         new DictionaryWriter(batches, () -> scheduleBatch(/* isContended= */ false));
     this.barriers = new BarrierQueue(loop);
+    this.stallFilter = new StallFilter(CHECK_INTERVAL, loop.getMonotonicNanos());
     Duration maxUnresponsiveTime = interval.multipliedBy(2);
     this.appendPacer = new SendPacer(loop, maxUnresponsiveTime, this::sendBatches);
     this.barrierPacer = new SendPacer(loop, maxUnresponsiveTime, this::sendBarrier);
@@ -206,13 +208,17 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
 
   @Override
   public Duration getStallDuration() {
+    return Duration.ofNanos(
+        stallFilter.excludePauses(measureStallNanos(), loop.getMonotonicNanos()));
+  }
+
+  private long measureStallNanos() {
     long appendStallNanos = batches.getStallNanos();
     long unresponsiveNanos =
         Math.min(
             Math.max(appendStallNanos, barriers.getWaitNanos()),
             loop.getMonotonicNanos() - lastResponseNanos);
-    return Duration.ofNanos(
-        Math.max(unresponsiveNanos, appendStallNanos - DISK_STALL_GRACE.toNanos()));
+    return Math.max(unresponsiveNanos, appendStallNanos - DISK_STALL_GRACE.toNanos());
   }
 
   @Override
@@ -416,6 +422,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
 
   /** Counts checks and not time, so that a pause of this process does not look like a stall. */
   private void runPeriodicCheck() {
+    stallFilter.recordCheck(measureStallNanos(), loop.getMonotonicNanos());
     segments.probeSpares();
     if (batches.getStallNanos() < CHECK_INTERVAL.toNanos()
         && barriers.getWaitNanos() < CHECK_INTERVAL.toNanos()) {

@@ -198,6 +198,18 @@ class ReplicatedLogTest {
   }
 
   @Test
+  void countsNoPauseOfItsOwnLoopAsStall() {
+    WriteAheadLog log = fixture.createLog();
+    files.filesById.get(1L).syncDelay = Duration.ofMillis(10);
+    CompletableFuture<Void> append = fixture.appendEntry(log, 1);
+    fixture.writer.pause();
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(append).isNotDone();
+    assertThat(log.getStallDuration()).isEqualTo(Duration.ofMillis(100));
+  }
+
+  @Test
   void replacesDegradedSegmentAndSpareAndSealsOrDeletesThem() {
     WriteAheadLog log = fixture.createLog();
     fixture.appendOneByOne(log, 1, 1);
