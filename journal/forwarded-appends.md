@@ -74,3 +74,10 @@ All segments expired after exactly 4 minutes, so servers whose writes had begun 
 - **One client request per host.** A relay would still wake each server once for each of its rows, which is the cost. It would save only the client's time and packets between hosts.
 - **Huge pages for the code cache and the young generation alone,** which need `madvise` on addresses that the JVM does not publish.
 - **Unix sockets to the local file server.** Loopback TCP is about a sixth of an optimized event loop.
+
+## With 600 servers
+
+In one run on separate machines, with the nice value 19, a row took 675 µs in region and file servers, against 840 for 0.3.0 on another day. **The target is missed.**
+
+In its cold start, 24 replays shared 8 cores, and event loops paused for up to 1.9 s. The master fenced such servers for stalled logs, whose responses were probably waiting in the sockets.
+A log's stall now excludes the pauses of its own loop (`StallFilter`). That run was not repeated for this change.
