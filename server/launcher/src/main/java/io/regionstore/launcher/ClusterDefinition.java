@@ -164,17 +164,6 @@ record ClusterDefinition(
         : selectLoopCpus().stream().skip(regionServers.indexOf(process)).findFirst();
   }
 
-  /** Returns the CPU of a saturated event loop that has none of its own. See {@link LoopPinner}. */
-  Optional<Integer> findSaturatedLoopCpu(ProcessDefinition process) {
-    List<ProcessDefinition> regionServers = getProcesses(Role.REGION_SERVER);
-    return process.role() == Role.REGION_SERVER
-            && regionServers.size() > 1
-            && selectLoopCpus().isEmpty()
-            && ResourcePlan.createForMachine(this).selectShardCount(settings) == 1
-        ? cpuList.selectSharedLoopCpu(regionServers.indexOf(process), regionServers.size())
-        : Optional.empty();
-  }
-
   /** Returns two CPUs for a lean server, or else all but those of other processes' event loops. */
   CpuList getCpus(ProcessDefinition process) {
     if (ResourcePlan.createForMachine(this).isLean(process.role())) {

@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -39,12 +38,6 @@ record CpuList(String text) {
   List<Integer> selectLoopCpus(int regionServerCount) {
     List<Integer> cpus = listCpus();
     return cpus.size() < 2 * regionServerCount + 2 ? List.of() : cpus.subList(0, regionServerCount);
-  }
-
-  /** Returns another CPU for each {@code serverIndex}, or none unless some remain for the rest. */
-  Optional<Integer> selectSharedLoopCpu(int serverIndex, int regionServerCount) {
-    List<Integer> cpus = listCpus();
-    return cpus.size() > regionServerCount ? Optional.of(cpus.get(serverIndex)) : Optional.empty();
   }
 
   /**

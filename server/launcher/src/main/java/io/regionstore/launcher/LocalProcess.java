@@ -153,9 +153,6 @@ final class LocalProcess {
     command.add("-Djava.io.tmpdir=" + temporaryDirectory);
     command.addAll(plan.getJvmOptions(definition.role(), settings));
     AotCache.findCache().ifPresent(cache -> command.addAll(cache.getJvmOptions(definition.role())));
-    cluster
-        .findSaturatedLoopCpu(definition)
-        .ifPresent(cpu -> command.add("-D%s=%d".formatted(LoopPinner.SHARED_CPU_PROPERTY, cpu)));
     command.addAll(cluster.jvmOptions());
     command.addAll(extraJvmOptions);
     command.addAll(List.of("-cp", getAbsoluteClassPath(), cluster.mainClass()));

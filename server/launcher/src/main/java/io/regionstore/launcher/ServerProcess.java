@@ -150,10 +150,7 @@ public final class ServerProcess {
         configuration.role().getHttpAddress(configuration.getListenAddress()),
         target,
         accessControl.orElse(null));
-    settings
-        .get(ServerSettings.EVENT_LOOP_CPU)
-        .ifPresentOrElse(
-            cpu -> LoopPinner.start(loop, cpu), () -> LoopPinner.startOnSharedCpu(loop));
+    settings.get(ServerSettings.EVENT_LOOP_CPU).ifPresent(cpu -> LoopPinner.start(loop, cpu));
     startup.join();
     LOGGER.info(
         "started {} with name={} address={}",
