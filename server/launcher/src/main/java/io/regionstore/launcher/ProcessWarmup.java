@@ -22,6 +22,7 @@ record ProcessWarmup(
   private static final Duration MAX_STANDBY_START_TIME = Duration.ofMillis(700);
   private static final Duration COMPILER_CHECK_INTERVAL = Duration.ofMillis(500);
   private static final int MAX_COMPILER_CHECK_COUNT = 12;
+  private static final int LOADED_WAIT_COUNT = 3;
 
   /** The optimizing compiler takes a method after 5,000 to 15,000 calls. */
   private static final int REQUEST_ROUND_COUNT = 6;
@@ -49,9 +50,10 @@ record ProcessWarmup(
     try {
       if (service instanceof ShardedRegionServer regionServer) {
         if (AotCache.isInUse() && isLoadedAtStart(regionServer)) {
-          setRunning(false);
           waitUntilCompilersAreIdle();
           ClassInitializer.initializeRegionServerClasses();
+          // The load is the warm-up. Cold JVMs pause, so the longer failure timeout must last.
+          IntStream.range(0, LOADED_WAIT_COUNT).forEach(_ -> waitUntilCompilersAreIdle());
           return;
         }
         regionServer.warmUp();
