@@ -25,6 +25,8 @@ Single runs at 280,000 rows/s, with the servers on 8 cores of a busy machine. Th
 | Before | 1.85; 1.54 | 4,200; 4,400 | 0.71; 0.64 |
 | After | 1.94; 1.27 | 3,700; 3,000 | 0.76; 0.61 |
 
+A later series on a quiet machine, at `961956dc`, gave 1.2 and 0.52 µs for the two roles, against 1.45 and 0.40 at `7cceb033`.
+
 **The budget is missed, and the gain is within the noise. Wrong guess:** that the cost follows the calls. It follows the *sequential steps*, because the calls of one turn had already shared their socket writes, barrier and mostly their fsync.
 A transaction takes 2 to 3 ms of CPU time in 14 threads of three processes, each of which wakes with cold caches. No function takes a tenth of that. The last run's log had 65 transactions a second:
 
