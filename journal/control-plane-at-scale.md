@@ -55,13 +55,13 @@ Both ended with all 401,000 regions as the servers had them. No change was measu
 | --- | --- | --- |
 | Both | A leader adds 20 µs per znode to the join timeout. Above 400,000 znodes, the writes between two snapshots grow with the tree | At 4,000 writes a second, a member would have written snapshots nearly all the time |
 | Both | [Group commit](coordinator-group-commit.md). A listing arrives in bounded responses, and fills sorted arrays (`FileTable`) | It had rehashed two tables of 6 million entries on the loop |
-| Second | A snapshot is synced every 50 ms while it is written | Stalls of 400 ms occurred while a rejoining coordinator stored its snapshot on the shared disk |
+| Second | A snapshot is synced every 50 ms while it is written | Stalls of 400 ms occurred in the phase in which a rejoining coordinator stored its snapshot on the shared disk |
 | Second | Sweeps and rebalancing compare arrays of ids, off the loop | Millions of short-lived objects survive young collections |
 | Second | Probes of the master and the coordinators total at most 500 a second each | They were 2,000. A lost link is now noticed up to 3 s later at this size |
-| Second | Commits of flushes, compactions and garbage share a write for up to 8 ms | At first splits waited too, and their stall p50 rose from 4 to 13 ms |
+| Second | Commits of flushes, compactions and garbage share a write for up to 8 ms | At first splits waited too, and their stall p50 was 13 ms instead of 4 |
 | Second | A second event loop makes the calls to region servers, and the deletions of replicas | It takes 7% of a core |
 
-**Decision: the records stay in ZooKeeper.** Nothing that a range waits for while it is offline calls the coordinators. Failovers and the rejoin work at this size, and the lowest stalls were measured while a coordinator was killed and rejoined.
+**Decision: the records stay in ZooKeeper.** A split's commit does not call the coordinators. Failovers and the rejoin work at this size, and the lowest stalls were measured while a coordinator was killed and rejoined.
 Moving the records would add their writes, and 1 GB of copying for each standby, to the loop that is already too busy.
 
 **The stall without a fault misses its target, and the cause is not established.** Those 40 s begin 13 s after the 6 million records were created, so the first inventory of them and the coordinators' snapshots probably overlap them.
