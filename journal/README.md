@@ -137,6 +137,17 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [storage-and-query-check](storage-and-query-check.md) | Independent check of erasure coding, dashboard queries and columnar blocks |
 | [throughput-mode](throughput-mode.md) | Fewer commits and wake-ups under heavy writes |
 | [warm-starts](warm-starts.md) | Warm starts |
+| [change-streams](change-streams.md) | Change streams |
+| [coordinator-group-commit](coordinator-group-commit.md) | Batched calls and group commit at the coordinators |
+| [failover-on-five-machines](failover-on-five-machines.md) | Followers and the health policy on five machines |
+| [file-server-peak](file-server-peak.md) | The file servers' cost at the peak |
+| [forwarded-appends](forwarded-appends.md) | The cost of a row on a lightly loaded server |
+| [full-size-run](full-size-run.md) | The full size, after the failover and control plane redesigns |
+| [main-job-cpu-time](main-job-cpu-time.md) | The second attempt to halve a row's CPU time |
+| [replication](replication.md) | Replication |
+| [restarts-under-load](restarts-under-load.md) | Restarts under load |
+| [streams-and-replicas-check](streams-and-replicas-check.md) | A check of change streams, replicas and queries on real processes |
+| [template-codec](template-codec.md) | A codec for rows that resemble their predecessors |
 
 ## Bugs
 
