@@ -46,3 +46,8 @@ In the 75 s after that, the median second's write p99 was 54 ms, with 0.4 stolen
 | Evictions; false failovers | 930; 2 shards | 223; none |
 
 Half of the cores were idle. Every batch reaches every machine, so the machine with the most stolen time probably sets the latency. No run without it confirms that.
+
+## The second run
+
+**Question.** The fixes were tested only in the simulation, which has no real pauses. Do they end the false failovers and the moves at 600 servers,
+and what are the percentiles of ten undisturbed minutes? The first run could not give those, or a cold start without load.
