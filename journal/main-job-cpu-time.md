@@ -35,7 +35,7 @@ The loops' profile is flat. Its largest item is the memtable's prefetch of tree 
 | Coalesced wake-ups in a paced client | 0.8 µs in the client |
 | Reports of completed operations reach a memtable during its flush | Copying deduplication records fell from 0.19 to 0.06 µs. The last 150 ms of each memtable had been written, and then merged for 5 minutes |
 | [Compressed copies at followers](log-followers.md#compressed-copies) | About even. They fitted throughout a run at 280,000 rows/s |
-| Reused cursors and file buffers, and a collection after 20 s without allocation instead of 5 | About 400 fewer allocated bytes a row by the allocation profiles, of 2,000. Not timed |
+| Reused cursors and file buffers, and a collection after 20 s without allocation instead of 5 | About 400 fewer allocated bytes a row by the allocation profiles, of 2,000, while the new codec added some. Not timed |
 
 ## What failed or was not built
 
@@ -44,6 +44,15 @@ The loops' profile is flat. Its largest item is the memtable's prefetch of tree 
 - **A collection after twice the allocation** would save about 0.3 µs, since a cycle has a fixed cost, for 1.1 GB more on three servers.
 - **Higher compilation thresholds** would move the compilers' 1.5 µs out of a short measurement, and gain nothing in a long run.
 - **The gateway** took 15 µs a row at 25,000 rows/s in one profile: 4 in system calls and wake-ups, about 4 in its client, and most of the rest in gRPC. At 75% of the native rate it could take about 5. Nothing was changed for it but the client's pacing.
+
+## Single rows
+
+200,000 single-row writes a second, for 15 s after 40 s, **one run each** on the busy machine and without the cache. Neither had a failure or a violation. The ratio of 0.87 misses the target of half.
+
+| | server µs a row | client µs a row | write p50; p99, ms |
+| --- | --- | --- | --- |
+| 0.3.0 | 25.2 | 18.5 | 9.7; 44 |
+| With the changes above | 22.0 | 16.8 | 12.6; 32 |
 
 ## A backlog
 
