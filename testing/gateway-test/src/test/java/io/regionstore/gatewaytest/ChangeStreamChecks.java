@@ -135,6 +135,7 @@ class ChangeStreamChecks {
     Instant endTime = Instant.now();
 
     var receivedKeys = new ConcurrentLinkedQueue<String>();
+    // The first call has no end time, at which the cursors of idle regions would become equal.
     int callCount =
         readPartition(createQuery("partitions").startTime(Instant.EPOCH), endTime, receivedKeys);
     assertThat(callCount).isGreaterThan(1);
@@ -156,7 +157,7 @@ class ChangeStreamChecks {
   /** Follows divisions of the partition, and returns the number of calls. */
   private int readPartition(ReadChangeStreamQuery query, Instant endTime, Queue<String> keys) {
     var divisions = new ArrayList<CompletableFuture<Integer>>();
-    for (ChangeStreamRecord record : data.readChangeStream(query.endTime(endTime))) {
+    for (ChangeStreamRecord record : data.readChangeStream(query)) {
       if (record instanceof ChangeStreamMutation change) {
         keys.add(change.getRowKey().toStringUtf8());
       } else if (record instanceof CloseStream close) {
@@ -164,7 +165,8 @@ class ChangeStreamChecks {
           ReadChangeStreamQuery division =
               createQuery("partitions")
                   .streamPartition(token.getPartition())
-                  .continuationTokens(List.of(token));
+                  .continuationTokens(List.of(token))
+                  .endTime(endTime);
           divisions.add(
               CompletableFuture.supplyAsync(
                   () -> readPartition(division, endTime, keys), Thread::startVirtualThread));

@@ -1,12 +1,15 @@
 package io.regionstore.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.regionstore.rpc.Address;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.Socket;
+import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -120,6 +123,11 @@ class ClientCommandsTest {
               assertThat(cluster.queryField("scan mirror", "key")).containsExactly("a", "b");
               assertThat(cluster.queryField("replication status", "state"))
                   .containsExactly("following", "following");
+              assertThat(scrapeMasters())
+                  .contains(
+                      "regionstore_replication_lag_seconds{",
+                      "regionstore_replication_failing{",
+                      "regionstore_replication_copying_regions{");
             });
     cluster.execute("put mirror c f:q=3").expectError(1, "read-only replica");
 
@@ -273,7 +281,7 @@ class ClientCommandsTest {
             {"name":"schema","families":[{"name":"b","retention":"max-age=90m"},
             {"name":"c","retention":"max-versions=all"}],
             "max_region_size_bytes":2147483648,"series_prefix_length":2,
-            "millisecond_timestamps":false}
+            "millisecond_timestamps":false,"change_retention":null}
             """);
     assertThat(getValues("schema row")).containsExactly("kept");
     cluster.execute("table alter schema --series-prefix-length 99999").expectError(1, "prefix");
@@ -446,5 +454,20 @@ class ClientCommandsTest {
 
   private static List<String> getValues(String arguments) {
     return cluster.executeForJson("get " + arguments).getFirst().findValuesAsText("value");
+  }
+
+  /** The HTTP port of a master follows its RPC port. */
+  private static String scrapeMasters() throws IOException {
+    var metrics = new StringBuilder();
+    for (JsonNode process : cluster.getProcesses().values()) {
+      if (process.get("role").asText().equals("master")) {
+        Address address = Address.parse(process.get("address").asText());
+        URI uri = URI.create("http://%s:%d/metrics".formatted(address.host(), address.port() + 1));
+        try (InputStream response = uri.toURL().openStream()) {
+          metrics.append(new String(response.readAllBytes(), UTF_8));
+        }
+      }
+    }
+    return metrics.toString();
   }
 }

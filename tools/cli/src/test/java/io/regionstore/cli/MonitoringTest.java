@@ -81,6 +81,8 @@ class MonitoringTest {
             .map(MatchResult::group)
             // Only with TLS, so ReconfigurationTest has them.
             .filter(name -> !name.matches("regionstore_(authority|certificate|credential)_.*"))
+            // Only with a replica, so ClientCommandsTest has them.
+            .filter(name -> !name.startsWith("regionstore_replication_"))
             .toList();
 
     waitUntilAsserted(
