@@ -35,3 +35,8 @@ The replica adopts the source's family ids and retired rules, so logged mutation
 A compaction also [keeps retention versions apart](streams-and-replicas-check.md) while earlier changes can still arrive.
 
 None of the rejected options was built.
+
+## Catching up
+
+The first run at 80,000 rows/s caught up at 1.8 times the ingest rate. Pages four times as long gave 1.9, so the guess that round trips were the limit was wrong, at least on 12 CPUs. A profile showed a third of the target's loop time in recoveries: each split's
+daughters searched 5 s of the memtable that all regions share. They now start from their parent's progress in memory; that gain was not measured alone. At the source, the largest cost is decompressing change files on the event loop, which each daughter of a split repeats for its parent's files.
