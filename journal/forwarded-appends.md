@@ -75,6 +75,17 @@ All segments expired after exactly 4 minutes, so servers whose writes had begun 
 - **Huge pages for the code cache and the young generation alone,** which need `madvise` on addresses that the JVM does not publish.
 - **Unix sockets to the local file server.** Loopback TCP is about a sixth of an optimized event loop.
 
+## Against 0.3.0
+
+One pair of runs had 30 servers and 3 file servers on 10 cores, at 4,000 rows/s, with all roles counted. The new build had no ahead-of-time cache, and more stolen CPU time: 7 and 9 s against 1. The audit of 0.3.0 was cut off.
+**The comparison with 100 servers was not run.**
+
+| build | seconds of load | µs a row | a second's write p99, median, ms |
+| --- | --- | --- | --- |
+| 0.3.0 | 20 to 35 | 1,010 | 14 |
+| New | 20 to 35 | 1,160 | 25 to 43, and 110 in the sixth ten seconds |
+| New | 140 to 155 | 764 | 16 to 27 |
+
 ## With 600 servers
 
 In one run on separate machines, with the nice value 19, a row took 675 µs in region and file servers, against 840 for 0.3.0 on another day. **The target is missed.**
