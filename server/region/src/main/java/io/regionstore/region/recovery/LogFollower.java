@@ -30,25 +30,12 @@ public final class LogFollower {
   /** Below the shares of the memtable memory at which writes yield and replays spill. */
   private static final double MAX_MEMTABLE_SHARE = 0.8;
 
-  /** A takeover inserts this much in about 10 ms, so a smaller copy is never inserted early. */
-  private static final long IDLE_BACKLOG_BYTES = 4 << 20;
-
-  /** Several times the rows of one request, so that a copy catches up without a burst. */
-  private static final long MAX_EARLY_BYTES_PER_REQUEST = 1 << 20;
-
-  private static final double MIN_IDLE_SHARE = 1.0 / 3;
-
-  /** Below the half at which the host flushes its own memtables for lack of memory. */
-  private static final double MAX_EARLY_MEMTABLE_SHARE = 0.375;
-
   private final HostContext host;
   private final long maxBacklogBytes;
   private final long maxMemoryBytes;
   private final Map<Long, LogCopy> copiesByLogId = new TreeMap<>();
   private final AtomicLong insertingBytes = new AtomicLong();
   private long openedRegionCount;
-  private long lastIdleNanos;
-  private boolean hasIdleTime;
 
   public LogFollower(HostContext host) {
     this.host = host;
@@ -58,8 +45,6 @@ public final class LogFollower {
 
   public void start() {
     host.repeatWhileRunning(CHECK_INTERVAL, this::dropExpiredAndExcessCopies);
-    lastIdleNanos = host.environment().getEventLoop().getIdleNanos().orElse(0);
-    host.repeatWhileRunning(CHECK_INTERVAL, this::measureIdleTime);
   }
 
   /** Extends a copy, or throws {@code UNAVAILABLE}, which ends the owner's stream. */
@@ -85,26 +70,7 @@ public final class LogFollower {
           "%s has no space for a copy of logId=%d"
               .formatted(RegionSettings.MEMTABLE_MEMORY.key(), logId));
     }
-    copy.insertRows(selectBacklogBytes(copy));
-  }
-
-  /**
-   * Spare CPU time and memory go to the insertions that would otherwise compete with a takeover.
-   * See journal/failover-stall.md.
-   */
-  private long selectBacklogBytes(LogCopy copy) {
-    return hasIdleTime
-            && host.engine().getMemtableBytes() < MAX_EARLY_MEMTABLE_SHARE * maxMemoryBytes
-        ? Math.min(
-            maxBacklogBytes,
-            Math.max(IDLE_BACKLOG_BYTES, copy.getPendingBytes() - MAX_EARLY_BYTES_PER_REQUEST))
-        : maxBacklogBytes;
-  }
-
-  private void measureIdleTime() {
-    long idleNanos = host.environment().getEventLoop().getIdleNanos().orElse(0);
-    hasIdleTime = idleNanos - lastIdleNanos > MIN_IDLE_SHARE * CHECK_INTERVAL.toNanos();
-    lastIdleNanos = idleNanos;
+    copy.insertRows(maxBacklogBytes);
   }
 
   /** Starts to build the memtables of the copy of {@code logId}, and returns its ranges. */
