@@ -12,7 +12,7 @@ and the backlog outlasted 35 s. Nothing had been traced. The runs below kept eve
 | 139,418 operations failed in a traced run | Nearly all exceeded the client's `maxPendingBytes`. The generator allows 23,520 operations in flight, and writes accumulate among them. On 4 cores it has two clients, which then hold 256 MiB each. No traced run with 4 clients had this refusal | None. That limit is documented, and the figures now use more clients |
 | Operations fail only in the last seconds of a run | They were still unsent at its end. The short runs ended after 35 s, and the scenario's default is 60 s | None |
 | Ten failovers for five servers and one master | The master holds registrations while it activates. A server that learned of the new term meanwhile failed its call and repeated it. Both calls got an incarnation, and the unused one was declared dead and fenced. | A registration has a request id, and its retries share one incarnation. No later run had a second one |
-| A seventh failover, in one of ten later runs | A serving server was silent for 126 ms, 9 s after the master's activation, on a busy host. A safepoint can wait that long for a descheduled compiler; that was not verified here | A server with load from its start now counts as warming up while its compilers are busy, for at most 30 s. That adds a failure timeout to its silence. **No restart ran with this** |
+| A seventh failover, in one of ten later runs | A serving server was silent for 126 ms, 9 s after the master's activation, on a busy host. A safepoint can wait that long for a descheduled compiler; that was not verified here | A server with load from its start now counts as warming up while its compilers are busy, for at most 30 s. That adds a failure timeout to its silence. Two restarts with this had six |
 | The rate falls below 100,000 rows/s for seconds | No server rejected a write for its memtables or log in the run with metrics. Only whole batches count, so the slowest loop sets the rate, and a loop ran for half of the time | See [the scheduler](#the-scheduler) |
 | A fifth of the requests of one server were rejected with `queue_delay` | Clients size their windows for a latency of 1 s, and a standing queue rejected after 250 to 500 ms | The limit is a quarter of the request's timeout. Its gain was not measured alone |
 
@@ -104,14 +104,15 @@ Both builds support level 3, so the refusal of an old release was not part of it
 
 ## Results
 
-**No target is met, and no series of three runs exists.** No audit found a violation, and no operation failed in a restart that ran for the whole 60 s.
+**The targets are missed, and no series of three runs exists.** No audit found a violation.
 
 | scenario | commit and machine | result |
 | --- | --- | --- |
 | `cluster-restart` | `304635e7`, the two runs without a change above | Serving after 8.6 s (65 s stolen) and 6.4 s. A backlog remained after 35 s |
-| The same for 60 s, with and without pinning | `782cadd2`, on 12 CPUs of a machine with a load average of 160 | Serving after 7.9 and 8.0 s. The p99 stayed within 50 ms after 51 and 55 s |
-| `rolling-restart`, before the warm-up was reported early | `304635e7`, beside the runs above. The second had `AlwaysPreTouch` and `AOTCompileEagerly` | Worst seconds of 889 and 1,468 ms. Without the three stalls, 203 and 211 ms |
-| The same afterwards | `9f7e0291`, on that busy machine. Its audit was cut off | Still four stalls of 0.6 to 1.4 s. In the one that was traced, the generator's CPU time fell too. No operation failed |
+| The same for 60 s, with and without pinning | `782cadd2`, on 12 CPUs of a machine with a load average of 160 | Serving after 7.9 and 8.0 s. The p99 stayed within 50 ms after 51 and 55 s. No operation failed |
+| The same, with every change here | `4dbd30d9`, on that machine at a load average of 60, with 6 and 43 s stolen | Serving after 5.8 and 7.7 s. The first had no backlog after 39 s, a last second above 50 ms at 56 s, and no failure. The second had a backlog after 60 s, a stall of 33 s, and 169 failed operations; their timeout is 30 s |
+| `rolling-restart`, before the warm-up was reported early | `304635e7`, beside the runs above. The second had `AlwaysPreTouch` and `AOTCompileEagerly` | Worst seconds of 889 and 1,468 ms. Without the three stalls, 233 and 211 ms |
+| The same afterwards | `9f7e0291`, on that busy machine. Its audit was cut off | Still four stalls of 0.6 to 1.4 s. In one of them the generator's CPU time fell too, and the others are unexplained. No operation failed |
 
 The seconds above 100 ms follow the stop of a region server, when its drain and the new JVM's start share the cores with the load, and the restart of a master. `overload` was not measured again.
 
