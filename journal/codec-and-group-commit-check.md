@@ -2,7 +2,7 @@
 
 These replaced code that can lose or corrupt a row: the [template codec](template-codec.md), [forwarded appends](forwarded-appends.md), the [coordinators' group commit](coordinator-group-commit.md),
 compressed follower copies, the priority of an opened region's backlog, and [skip scans and columnar aggregates](dashboard-queries.md). A model that wrote none of that code read it, recorded histories
-on real processes, and wrote this entry. It found no lost write and no wrong answer. The time bounds were **missed** on the overloaded machine.
+on real processes, and wrote this entry. It found no lost write and no wrong answer. The time bounds were **missed** on the shared machine, and `fault-test --replica` can fail without a fault.
 
 ## The promises
 
@@ -23,12 +23,17 @@ The machine had 32 CPUs, and other work ran on it. "Shared" is 20 of them at a l
 | 9245, 190 s | `961956dc` | 12 of its own | 47 | 128,133 | 1,334 | 6 | None. The merge p99 of 3,544 ms is not judged for 239 merges |
 | 8145, 9 min | `24d9e3ea` | Shared, 64 to 250 | 64 | 210,705 | **2,299** | **70** | Time bounds |
 | 5101, 9 min | `bed521b3` | Shared, 70 to 180 | 45 | 127,044 | **3,937** | **48** | Time bounds |
+| 5102, 9 min | `4b0cc814` | Shared, 27 to 70 | 145 | 401,644 | 588 | 10 | A merge p99 of **2,088 ms** over 615 merges |
 | 43001, 4 min, `--replica`, forwarding | `961956dc` | Shared, 150 to 220 | 12 | 46,282 | 10,799 | **71** | The 30 s, and the comparison of the coordinators timed out |
 | 43002, 6 min, `--replica`, forwarding | `bed521b3` | 2 shared with other work | 24 | 32,723 | 6,345 | **48** | The 30 s |
+| 43002, 4 min, `--replica`, forwarding | `4b0cc814` | Shared, 50 to 70 | 43 | 154,741 | 1,137 | 14 | The comparison of the coordinators timed out |
 
 A round has settled once one `check` sees no split in transition, while regions keep splitting by size. A `check` took a median of 0.13 s on the 12 CPUs, and up to 19 s under overload,
-so a round had few samples. No `check` reported a split that had been in transition for 30 s. Seed 43001 ended before its final audit: the harness reads each coordinator's records one at a time,
-and did not obtain three equal copies in 60 s. No coordinator logged a digest mismatch. Overload is the presumed cause, and the later runs with those options passed the comparison.
+so a round had few samples. No `check` reported a split that had been in transition for 30 s.
+
+Two of the three runs with `--replica` ended before their final audit, because the harness did not read three equal copies of the coordinators' records in 60 s. Overload was the first guess, and was wrong for the second run.
+There, all three logs ended at the same transaction and digest, so nothing had diverged. But they showed about 50 writing transactions a second throughout that minute, after the clients had stopped: new files, log rolls and the metadata root.
+The harness reads one record at a time, and needs an idle cluster. The replica's checkpoints and watermarks are the likely source, which was not confirmed. All four runs without a replica passed the comparison.
 
 ## The model of values
 
