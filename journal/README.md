@@ -148,6 +148,9 @@ The figures are those of their time. [docs/](../docs/) describes the present.
 | [restarts-under-load](restarts-under-load.md) | Restarts under load |
 | [streams-and-replicas-check](streams-and-replicas-check.md) | A check of change streams, replicas and queries on real processes |
 | [template-codec](template-codec.md) | A codec for rows that resemble their predecessors |
+| [codec-and-group-commit-check](codec-and-group-commit-check.md) | A check of the template codec, forwarded appends and the group commit |
+| [failover-stall](failover-stall.md) | The rest of a failover's stall |
+| [scaling-c161bf2](scaling-c161bf2.md) | The full size at commit `c161bf2` |
 
 ## Bugs
 

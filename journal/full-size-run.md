@@ -18,10 +18,10 @@ The audits of 68 million rows found no violation, and `check` passed. The run's 
 
 | symptom, with no fault injected | cause | fix |
 | --- | --- | --- |
-| A table of 40,000 regions took 80 s to open, and the balancer then made 30,000 moves | About 140 servers got all regions. Probably the others were briefly suspect at the instant of the creation | A new table uses all joined servers if over a tenth are unhealthy |
+| A table of 40,000 regions took 80 s to open, and the balancer then made 30,000 moves | About 140 servers got all regions. The others were not healthy at the instant of the creation. The 80 s have another cause, as the second run showed | A new table uses all joined servers if over a tenth are unhealthy |
 | 29 healthy servers were fenced, most after a silence of 125 to 330 ms | Lean JVMs pause that long, and among 600 one always does. An optimizing compiler at the lowest priority also delayed safepoints | The timeout follows the fleet's pauses, and a process whose host answers keeps 1 s. The compiler has nice 6 |
-| 3,900 evictions | Stolen CPU time slows a machine for a few seconds at a time | See the second run |
-| 1,320 switches to a relay | The same pauses | See the second run |
+| 3,900 evictions | Stolen CPU time slows a machine for a few seconds at a time | While several hosts have slow periods, an eviction needs 20 slow seconds instead of 3 |
+| 1,320 switches to a relay | All fell in the first 10 s of the start. They made most servers count as partitioned, which explains the first row | None yet |
 
 The first guess for the slow minutes was one slow machine, as in earlier runs. Probes of fsync, round trips and memory showed none, and the latency fell when the moves ended.
 In the 75 s after that, the median second's write p99 was 54 ms, with 0.4 stolen cores a machine and 1.8 on the worst.
@@ -51,3 +51,26 @@ Half of the cores were idle. Every batch reaches every machine, so the machine w
 
 **Question.** The fixes were tested only in the simulation, which has no real pauses. Do they end the false failovers and the moves at 600 servers,
 and what are the percentiles of ten undisturbed minutes? The first run could not give those, or a cold start without load.
+
+Commit `51022ea7`, on other machines of the same sizes. **It does not answer the second question, for two reasons.** Other tenants took 1.4 cores of a machine on average, and 3.5 of the worst,
+against 0.4 and 1.8 before. And a timeout of the controlling command ended one generator at the start of the measurement, so the load was 64,000 rows/s.
+The faults were to meet the full load on a second table, but the wait for that generator delayed them until only 16,000 rows/s remained. No run at half the density followed.
+
+| | result |
+| --- | --- |
+| Ten minutes at 64,000 rows/s: write; read; split stall p99 | 352 to 376; 98 to 176; 214 to 320 ms. The median write took 89 to 101 ms |
+| Failures and violations, in four generators' audits | None |
+| Healthy servers fenced, in 22 minutes | 1, against 29 in three minutes |
+| Moves in those ten minutes | 1,045 evictions and 1,119 for balance |
+| A machine loses power as 50,000 stale clients start | No failure. The last log was fenced after 1.3 s. The stale clients' slowest operation took 4.7 s, and the generator's 2.2 s |
+| The master is killed | Its successor was active after 0.8 to 1.2 s |
+| A machine pauses | The last log was fenced after 1.2 s |
+| All processes are killed and started, with 45,000 regions and no load | A master was active after 15 s, and the regions had opened after 28 s. `check` passed |
+
+**Still open.**
+
+- The servers opened the new table's regions within seconds, yet the generator began its preload 90 s after the creation. So that time is in the client, the benchmark or the listing.
+- The balancer made 17,000 moves during the preload and the warm-up. It probably follows the load of the preload, which passes over the key space.
+- Evictions do not help when stolen time moves between machines, and each costs a flush.
+- A generator's main thread, which lists the regions, takes 80 to 100% of a core.
+- In a cold start, 12 s pass between a master's claim and its activation.
