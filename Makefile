@@ -38,7 +38,7 @@ format:
 	@scripts/maven --quiet spotless:apply
 
 docs: jar
-	bin/regionstore settings >docs/configuration.md
+	bin/regionstore settings >docs/reference/configuration.md
 
 clean:
 	rm -rf .build target */target */*/target bench/hbase/*/target

@@ -1,4 +1,4 @@
-# The checks of scripts/run-tests, as jobs that run in parallel. See docs/testing.md.
+# The checks of scripts/run-tests, as jobs that run in parallel. See docs/internals/testing.md.
 #
 # Maven starts a module only after the static checks and tests of its dependencies, which serializes
 # the slowest ones. So one quick build comes first, and each module's tests then get their own Maven.

@@ -71,7 +71,7 @@
                       </excludes>
                     </filter>
                     <!-- Selects the JNI binding. It is as fast as the one for Java 22, and takes
-                         0.8 s less CPU time to load. See journal/codecs.md. -->
+                         0.8 s less CPU time to load. See journal/decisions/codecs.md. -->
                     <filter>
                       <artifact>com.github.luben:zstd-jni</artifact>
                       <excludes>

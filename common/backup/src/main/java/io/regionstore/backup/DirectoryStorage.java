@@ -23,7 +23,7 @@ import java.util.function.Predicate;
 public record DirectoryStorage(Path root) implements BackupStorage {
   private static final String TEMPORARY_SUFFIX = ".tmp";
 
-  /** Larger bursts of writeback delay a log on the same disk. See journal/backup.md. */
+  /** Larger bursts of writeback delay a log on the same disk. See journal/decisions/backup.md. */
   private static final int MAX_UNSYNCED_BYTES = 1 << 20;
 
   @Override

@@ -13,7 +13,7 @@ public final class ListenAddress {
       new Setting<>(
           "server.listen-address",
           "",
-          "Where the process listens, as `HOST` or `HOST:PORT`, if that differs from `server.address`, as [in a container](deployment.md#containers-and-address-translation). `0.0.0.0` is every interface.",
+          "Where the process listens, as `HOST` or `HOST:PORT`, if that differs from `server.address`, as [in a container](../guides/deployment.md#containers-and-address-translation). `0.0.0.0` is every interface.",
           ListenAddress::parseText);
 
   private static final Pattern HOST = Pattern.compile("[^\\s,:]+|\\[[^\\s,]+]");

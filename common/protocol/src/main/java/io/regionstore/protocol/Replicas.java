@@ -6,7 +6,9 @@ import io.regionstore.runtime.StoreException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Functions on the schemas and region records of replicas. See journal/replication.md. */
+/**
+ * Functions on the schemas and region records of replicas. See journal/decisions/replication.md.
+ */
 public final class Replicas {
   private Replicas() {}
 

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The unit of a time since 1970. The years 1980 to 2099 have disjoint ranges of numbers in the four
- * units, so a number in one of them has a probable unit. See journal/timestamp-units.md.
+ * units, so a number in one of them has a probable unit. See journal/decisions/timestamp-units.md.
  */
 public enum TimestampUnit {
   SECONDS("s", TimeUnit.SECONDS),

@@ -5,7 +5,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * A call to which a thread without other work responds. It tells a process that is paused or cut
- * off from one whose event loops are busy. See journal/health-policy.md.
+ * off from one whose event loops are busy. See journal/decisions/health-policy.md.
  */
 public final class LivenessProbe {
   /** Selects that thread in place of a shard's event loop. */

@@ -146,7 +146,7 @@ final class Sockets {
   /**
    * Limits an accepted channel's next turn to one read, and what completes a frame that lacks
    * {@code missingBytes}. A write waits for three turns, so they must be short. See
-   * journal/cpu-scheduling.md.
+   * journal/decisions/cpu-scheduling.md.
    */
   static void limitRequestReads(Channel channel, int missingBytes) {
     channel

@@ -26,7 +26,7 @@ class ExternalPauseMeterTest {
     assertThat(meter.getPauseNanos()).isEqualTo(2 * expectedPauseMillis * NANOS_PER_MILLI);
   }
 
-  /** See journal/repeatedly-paused-server-keeps-busy-region.md. */
+  /** See journal/bugs/repeatedly-paused-server-keeps-busy-region.md. */
   @Test
   void countsPausesOf65MillisInEvery90() {
     long pauseNanos = 65 * NANOS_PER_MILLI;

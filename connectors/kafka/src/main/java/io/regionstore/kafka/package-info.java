@@ -1,4 +1,4 @@
-/** The Kafka Connect sink. See docs/kafka.md. */
+/** The Kafka Connect sink. See docs/guides/kafka.md. */
 @NullMarked
 package io.regionstore.kafka;
 

@@ -24,7 +24,9 @@ record ReaderFactory(
     implements PartitionReaderFactory {
   private static final int SAMPLE_ROW_COUNT = 16;
 
-  /** Smaller values cost more CPU time to strip than to send. See journal/spark-source.md. */
+  /**
+   * Smaller values cost more CPU time to strip than to send. See journal/decisions/spark-source.md.
+   */
   private static final int LARGE_VALUE_BYTES = 1024;
 
   @Override

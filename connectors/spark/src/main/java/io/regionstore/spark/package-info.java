@@ -1,4 +1,4 @@
-/** The Spark data source. See docs/spark.md. */
+/** The Spark data source. See docs/guides/spark.md. */
 @NullMarked
 package io.regionstore.spark;
 

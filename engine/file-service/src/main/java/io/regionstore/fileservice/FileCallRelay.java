@@ -18,7 +18,8 @@ import java.util.function.Function;
 
 /**
  * Forwards calls to a file server that their caller cannot reach. The target checks fences and
- * mount ids itself, so the path does not affect safety. See journal/relayed-file-calls.md.
+ * mount ids itself, so the path does not affect safety. See
+ * journal/decisions/relayed-file-calls.md.
  *
  * <p>A relayed request is the method id (4 bytes, big-endian), the timeout in milliseconds (8), the
  * length of the target's address (2), that address, and the method's own request.

@@ -69,7 +69,10 @@ public final class FileServiceSettings {
           "4MiB",
           "A server's flushes and compactions wait for a file server that takes this many bytes a second from them. They leave a slower one's replicas to repair.");
 
-  /** Off because a few busy logs batch their own appends. See journal/forwarded-appends.md. */
+  /**
+   * Off because a few busy logs batch their own appends. See
+   * journal/decisions/forwarded-appends.md.
+   */
   public static final Setting<Boolean> APPEND_FORWARDING =
       Setting.ofBoolean(
           "file-service.append-forwarding",

@@ -103,7 +103,7 @@ public final class SimulatedFileCluster {
       restartAfter(() -> {});
     }
 
-    /** Follows the steps of docs/file-service.md. */
+    /** Follows the steps of docs/internals/file-service.md. */
     public void moveJournalToSeparateDisk() {
       restartAfter(
           () -> {

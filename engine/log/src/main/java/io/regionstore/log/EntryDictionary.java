@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * The entry equals the dictionary, aligned at their ends, except in the ranges of the delta. A
- * fragment with offset 0 replaces the segment's dictionary. See journal/large-puts.md.
+ * fragment with offset 0 replaces the segment's dictionary. See journal/decisions/large-puts.md.
  */
 final class EntryDictionary {
   private static final int BLOCK_BYTES = 4 << 10;

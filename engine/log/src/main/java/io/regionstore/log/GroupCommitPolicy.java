@@ -8,7 +8,7 @@ import java.time.Duration;
  * <p>Under heavy writes, the <em>throughput mode</em> doubles both, which saves messages and
  * wake-ups. That would slow down writers that wait for their responses. So the mode starts after an
  * epoch that measures the write rate without it, and ends if the rate falls below that baseline.
- * See journal/throughput-mode.md.
+ * See journal/decisions/throughput-mode.md.
  */
 final class GroupCommitPolicy {
   static final Duration EPOCH_DURATION = Duration.ofMillis(200);

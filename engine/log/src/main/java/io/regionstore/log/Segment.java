@@ -6,7 +6,7 @@ import java.util.Optional;
 
 /** A segment file as its writer knows it. Owned by the event loop. */
 final class Segment {
-  /** Bounds how long a quiet log keeps a deleted value. See journal/erasure.md. */
+  /** Bounds how long a quiet log keeps a deleted value. See journal/decisions/erasure.md. */
   private static final Duration MAX_AGE = Duration.ofMinutes(4);
 
   /**

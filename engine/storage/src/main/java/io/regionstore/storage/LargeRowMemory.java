@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * The limits on large rows that all shards of a process share. Each limit of a shard admits one
  * item of any size, so those limits alone would need a heap that grows with the shard count.
- * Thread-safe. See journal/large-rows-on-many-shards.md.
+ * Thread-safe. See journal/bugs/large-rows-on-many-shards.md.
  */
 public final class LargeRowMemory {
   /** Work on at most this many bytes of one row is subject only to the limits of its shard. */

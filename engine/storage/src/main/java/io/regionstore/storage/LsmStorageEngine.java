@@ -64,7 +64,10 @@ import java.util.stream.Stream;
 /** The log-structured {@link StorageEngine}. */
 public final class LsmStorageEngine implements StorageEngine {
 
-  /** A merge joins the rows of each series, which are read together. See journal/codecs.md. */
+  /**
+   * A merge joins the rows of each series, which are read together. See
+   * journal/decisions/codecs.md.
+   */
   private static final int MERGED_SERIES_BLOCK_FACTOR = 2;
 
   /** A smaller flush says little about how well its table compresses. */

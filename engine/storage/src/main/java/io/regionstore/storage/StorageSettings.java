@@ -22,7 +22,8 @@ public final class StorageSettings {
   /**
    * A factor above 1 saves disk reads when the working set exceeds the cache. It is off because the
    * growth is outside the heap, and a server cannot know how much memory the machine's other
-   * processes need. Turn it on where that memory is free. See journal/background-pacing.md.
+   * processes need. Turn it on where that memory is free. See
+   * journal/decisions/background-pacing.md.
    */
   public static final Setting<Integer> BLOCK_CACHE_GROWTH =
       Setting.ofCount(
@@ -46,7 +47,7 @@ public final class StorageSettings {
 
   /**
    * Makes the fleet's new files 35 to 40% smaller. It is off because it costs about 1 µs of CPU
-   * time a row. Turn it on where disks limit the rate. See journal/columnar-blocks.md.
+   * time a row. Turn it on where disks limit the rate. See journal/decisions/columnar-blocks.md.
    */
   public static final Setting<Boolean> COLUMNAR_UNDER_LOAD =
       Setting.ofBoolean(

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 
 /**
  * Prints the engine's CPU cost per row for fleet readings, on one thread with files in memory.
- * Arguments are settings as KEY=VALUE. See journal/storage-engine.md for the command.
+ * Arguments are settings as KEY=VALUE. See journal/decisions/storage-engine.md for the command.
  */
 final class StorageBenchmark {
   private static final int REGION_COUNT = 16;

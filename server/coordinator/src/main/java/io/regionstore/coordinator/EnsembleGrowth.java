@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  *
  * <p>An added member is recorded as one whose disk was wiped. It therefore votes only after a
  * quorum of five has served without it, which takes all three original members, and so has every
- * record. See journal/coordinator-growth.md.
+ * record. See journal/decisions/coordinator-growth.md.
  */
 final class EnsembleGrowth {
   /** Above the epoch of an empty disk. An admitted member has a higher one. */

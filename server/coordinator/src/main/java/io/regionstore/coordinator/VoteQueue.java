@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Once a quorum agrees, the election waits a fixed 200 ms in case a slower member has a longer
  * log. Safety needs only the quorum. After the loss of a leader, the members that are missing from
- * it are usually dead, and every recovery waits for the election. See journal/machine-loss.md.
+ * it are usually dead, and every recovery waits for the election. See
+ * journal/decisions/machine-loss.md.
  */
 @SuppressWarnings("serial") // It is never serialized.
 final class VoteQueue extends LinkedBlockingQueue<FastLeaderElection.Notification> {

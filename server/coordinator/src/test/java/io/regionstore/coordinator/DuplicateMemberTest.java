@@ -277,7 +277,7 @@ class DuplicateMemberTest extends EnsembleFixture {
     assertThat(ensemble.readDiskEpochs(2).getDiskEpoch()).isGreaterThan(copyDiskEpoch);
   }
 
-  /** See journal/replaced-coordinator-votes-beside-its-replacement.md. */
+  /** See journal/bugs/replaced-coordinator-votes-beside-its-replacement.md. */
   @Test
   @Tag("expected-failure")
   void keepsReplacementAfterReturnOfPeerWithLostRenewal() throws IOException {

@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 
 /**
  * The JVM's ahead-of-time cache: for each role, a file with its linked classes and the profiles of
- * its hot methods. See journal/warm-starts.md.
+ * its hot methods. See journal/decisions/warm-starts.md.
  *
  * @param directory exists only when it is complete. Its siblings belong to other jars or JDKs
  */

@@ -7,7 +7,7 @@ import java.nio.file.Path;
 /**
  * Lowers the priority of the optimizing compiler's threads, on Linux. The JVM's own option also
  * applies to the first-tier compiler, whose delay leaves busy threads in the interpreter. See
- * journal/warm-starts.md.
+ * journal/decisions/warm-starts.md.
  */
 final class CompilerPriority {
   private static final String NICE_VALUE_PROPERTY = "regionstore.optimizing-compiler-nice";

@@ -9,7 +9,7 @@ import io.regionstore.client.TableDefinition;
 /**
  * Runs a split, a move and two failovers in a {@link WarmupCluster}, so that this JVM has loaded
  * their classes and linked their lambdas before a range waits for them. See
- * journal/recovery-time.md.
+ * journal/decisions/recovery-time.md.
  */
 final class FailoverWarmup {
   private FailoverWarmup() {}

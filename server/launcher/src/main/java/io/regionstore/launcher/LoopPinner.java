@@ -16,7 +16,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Gives the event loop one CPU, which it shares only with background threads. A thread inherits the
- * CPUs of its creator, so new threads are looked for periodically. See journal/cpu-scheduling.md.
+ * CPUs of its creator, so new threads are looked for periodically. See
+ * journal/decisions/cpu-scheduling.md.
  */
 final class LoopPinner {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);

@@ -16,7 +16,7 @@ import java.util.Map;
 
 /**
  * Divides one machine among the processes of a local cluster: memory, threads and JVM options.
- * journal/process-sizing.md has the measurements behind the choices.
+ * journal/decisions/process-sizing.md has the measurements behind the choices.
  */
 record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
   private static final long MIB = 1 << 20;
@@ -26,7 +26,7 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
 
   /**
    * Above this density, region servers are lean: they skip the warm-up, compile later, and leave
-   * the batching of their appends to a file server. See journal/forwarded-appends.md.
+   * the batching of their appends to a file server. See journal/decisions/forwarded-appends.md.
    */
   private static final int MAX_FULL_SERVERS_PER_CPU = 2;
 
@@ -100,7 +100,7 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
   /** Returns the JVM options for a process of {@code role} that runs with {@code settings}. */
   List<String> getJvmOptions(Role role, Settings settings) {
     // Under overload, requests and jobs fill the base heap. With less than three times as much
-    // room, the collector then runs continuously. See journal/heap-sizing.md.
+    // room, the collector then runs continuously. See journal/decisions/heap-sizing.md.
     long heapBytes =
         role.hostsRegions()
             ? getRegionMemoryBytes(settings) * 9 / 8 + 4 * REGION_BASE_HEAP_BYTES

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 /**
  * Sends writes, gets and scans to a new table, beside flushes, compactions, splits and moves. The
  * JIT then compiles the code that reads and writes share for both, and need not discard it when one
- * of them first arrives. See journal/warm-up.md.
+ * of them first arrives. See journal/decisions/warm-up.md.
  */
 final class SampleWorkload {
   private static final int SIMULATED_STEP_COUNT = 100;

@@ -46,7 +46,7 @@ public final class ServerSettings {
       new Setting<>(
           "server.event-loop-cpu",
           "",
-          "On Linux, a CPU that the first shard's event loop shares only with the process's background threads. On a machine with busy CPUs, that lowers a region server's write p99 (journal/peak-rate.md). It is off by default, because other programs must keep off that CPU. `cluster start --cpus` sets it.",
+          "On Linux, a CPU that the first shard's event loop shares only with the process's background threads. On a machine with busy CPUs, that lowers a region server's write p99 (journal/decisions/peak-rate.md). It is off by default, because other programs must keep off that CPU. `cluster start --cpus` sets it.",
           text ->
               text.isEmpty()
                   ? OptionalInt.empty()

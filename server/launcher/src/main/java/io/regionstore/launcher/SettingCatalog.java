@@ -76,7 +76,7 @@ public final class SettingCatalog {
       The coordinators store these values. They take precedence over the files, also after restarts, until they are reset.
       A command with an invalid key or value changes nothing, and a size must be from `1MiB` to `1TiB`.
       It returns once every running process has the change, or names those that lack it after 15 s.
-      Any other setting needs a [rolling restart](upgrades.md#rolling-restart).
+      Any other setting needs a [rolling restart](../guides/upgrades.md#rolling-restart).
       """;
 
   private SettingCatalog() {}

@@ -171,8 +171,8 @@ class ServerConfigurationTest {
 
   @Test
   void configurationReferenceIsCurrent() {
-    assertThat(Path.of("../../docs/configuration.md"))
-        .as("docs/configuration.md, which 'make docs' rewrites")
+    assertThat(Path.of("../../docs/reference/configuration.md"))
+        .as("docs/reference/configuration.md, which 'make docs' rewrites")
         .content(StandardCharsets.UTF_8)
         .isEqualTo(SettingCatalog.formatReference());
   }

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A new master without a copy loads metadata of many pages, each of which waits for a delayed read
- * barrier. All durations are simulated. See journal/splits-settle-late-after-restart.md.
+ * barrier. All durations are simulated. See journal/bugs/splits-settle-late-after-restart.md.
  */
 class ActivationTest {
   private static final int REGION_COUNT = 2_000;

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 
 /**
  * The transitions of a region's {@link ChangeHistory}, as pure functions. See
- * journal/change-streams.md.
+ * journal/decisions/change-streams.md.
  */
 public final class ChangeHistories {
   /**

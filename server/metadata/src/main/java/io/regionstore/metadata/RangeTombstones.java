@@ -9,7 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Computations on a region's list of range tombstones. See journal/range-delete.md. */
+/** Computations on a region's list of range tombstones. See journal/decisions/range-delete.md. */
 public final class RangeTombstones {
   /** Bounds the tombstones that mask no file, and only detect a repeated request. */
   private static final int MAX_DEDUPLICATION_ONLY_BYTES = 16 << 10;

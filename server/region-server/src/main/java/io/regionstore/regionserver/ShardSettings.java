@@ -29,7 +29,10 @@ public final class ShardSettings {
 
   private ShardSettings() {}
 
-  /** Returns the shard count of a process that has {@code cpuCount} CPUs. See journal/shards.md. */
+  /**
+   * Returns the shard count of a process that has {@code cpuCount} CPUs. See
+   * journal/decisions/shards.md.
+   */
   public static int selectShardCount(Settings settings, int cpuCount) {
     long memoryLimit = settings.get(RegionSettings.MEMTABLE_MEMORY) / MIN_MEMTABLE_BYTES_PER_SHARD;
     return settings

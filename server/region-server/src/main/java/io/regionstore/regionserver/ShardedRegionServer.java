@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * The region server role: one {@link RegionServer} per event loop. The shards share no mutable
  * state but the {@link MapReplica}, {@link ProcessBudgets}, {@link RateLimiter} and {@link
  * TableLabels}, and pass each other only tasks. Unless they state otherwise, the methods of this
- * class run on the loop of shard 0. See journal/shards.md.
+ * class run on the loop of shard 0. See journal/decisions/shards.md.
  */
 public final class ShardedRegionServer implements Service {
   private static final Duration STATUS_INTERVAL = Duration.ofMillis(100);

@@ -32,7 +32,7 @@ import java.util.stream.Stream;
 /**
  * Compares the throughput of the Java client with that of Google's client through the gateway, in a
  * closed loop. Arguments: the directory of a running local cluster, the cells per row, and the
- * seconds per measurement. It needs the environment variables of docs/bigtable.md.
+ * seconds per measurement. It needs the environment variables of docs/guides/bigtable.md.
  */
 final class GatewayBenchmark {
   private static final String TABLE_NAME = "gateway-benchmark";

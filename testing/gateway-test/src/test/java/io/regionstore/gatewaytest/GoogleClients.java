@@ -19,7 +19,7 @@ import java.io.File;
 import java.io.IOException;
 import java.util.Optional;
 
-/** Creates Google's Java clients with the settings that docs/bigtable.md prescribes. */
+/** Creates Google's Java clients with the settings that docs/guides/bigtable.md prescribes. */
 final class GoogleClients {
   static final String PROJECT = "p";
   static final String INSTANCE = "i";

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * Times ways to read the rows of 200 random vehicles, one query at a time, and checks every key.
  * Arguments: the directory of a running default cluster with a gateway, the rows per vehicle, the
  * seconds per measurement, and the names of the methods to alternate. It needs the environment
- * variables of docs/bigtable.md.
+ * variables of docs/guides/bigtable.md.
  */
 final class MultiScanBenchmark {
   private static final String TABLE_NAME = "multi-scan-benchmark";

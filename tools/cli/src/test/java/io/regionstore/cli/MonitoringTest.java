@@ -73,7 +73,7 @@ class MonitoringTest {
   void exportsEveryMetricThatAlertsAndDocumentationName() throws IOException {
     String documents =
         Files.readString(Path.of("../../deploy/prometheus/alerts.yml"))
-            + Files.readString(Path.of("../../docs/operations.md"));
+            + Files.readString(Path.of("../../docs/guides/operations.md"));
     List<String> expectedNames =
         METRIC_NAME
             .matcher(documents)

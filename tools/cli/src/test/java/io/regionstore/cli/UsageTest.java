@@ -37,7 +37,7 @@ class UsageTest {
     assertThat(CommandResult.execute(name, "--help").expectSuccess())
         .containsPattern("Examples?:")
         .containsPattern("\n +" + qualifiedName);
-    assertThat(Path.of("../../docs/cli.md")).content().contains("`" + name);
+    assertThat(Path.of("../../docs/reference/cli.md")).content().contains("`" + name);
   }
 
   @ParameterizedTest

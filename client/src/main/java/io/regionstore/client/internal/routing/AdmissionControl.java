@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A batch is rejected as a whole if one of its servers is saturated, since its other rows would
  * take capacity from batches that can succeed. A read at a congested server shares the outcome of
- * the latest write, so that the same fraction of both is admitted. See journal/overload.md.
+ * the latest write, so that the same fraction of both is admitted. See
+ * journal/decisions/overload.md.
  */
 public final class AdmissionControl {
   private final TableRouter router;

@@ -48,8 +48,8 @@ public final class CallTracker {
 
     /**
      * Returns the interval between requests of any size. Fewer and larger requests raise the
-     * capacity of a server that is busy, or at which small writes queue. See journal/backlog.md and
-     * journal/throughput-mode.md.
+     * capacity of a server that is busy, or at which small writes queue. See
+     * journal/decisions/backlog.md and journal/decisions/throughput-mode.md.
      */
     long getRequestIntervalNanos() {
       long backlogIntervalNanos =
@@ -63,7 +63,7 @@ public final class CallTracker {
 
     /**
      * Fewer requests relieve a network or server that is limited by their number. See
-     * journal/network-limits.md.
+     * journal/decisions/network-limits.md.
      */
     long getWriteIntervalNanos() {
       if (writeCallCount > 1 && lastWriteLatencyNanos > CONGESTED_LATENCY_NANOS) {
@@ -195,7 +195,7 @@ public final class CallTracker {
 
   /**
    * Returns how long a small write to {@code server} should wait for further rows. It is positive
-   * only while several writes are outstanding. See journal/write-linger.md.
+   * only while several writes are outstanding. See journal/decisions/write-linger.md.
    */
   public long getWriteLingerNanos(Address server) {
     ServerCalls serverCalls = callsByServer.get(server);

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
  * position in a backlog.
  *
  * <p>A call is shed when it has waited so long that its response would probably be late. {@link
- * AdmissionControl} keeps that rare for writes. See journal/overload.md.
+ * AdmissionControl} keeps that rare for writes. See journal/decisions/overload.md.
  */
 final class SendQueue {
   /** The time that a delayed call must have left, as a multiple of its target latency. */

@@ -3,7 +3,7 @@ package io.regionstore.client.internal.routing;
 /**
  * An adaptive limit on the bytes of outstanding calls. In each round trip it is multiplied by the
  * target latency over the observed latency, but at most doubled. So a backlog waits in the client,
- * where it can expire at no cost to the server. See journal/overload.md.
+ * where it can expire at no cost to the server. See journal/decisions/overload.md.
  */
 final class SendWindow {
   static final long INITIAL_LIMIT_BYTES = 2 << 20;

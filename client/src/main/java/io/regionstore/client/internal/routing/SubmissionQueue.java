@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The loop's own task queue holds at most one task for them. Otherwise the tasks that send
  * started operations would wait behind a backlog of calls until those operations had expired. A
  * backlog that is too large or too old rejects further calls on their own threads, at no cost to
- * the loop. See journal/overload.md.
+ * the loop. See journal/decisions/overload.md.
  */
 public final class SubmissionQueue {
   /** The calls that one task starts. Netty may run 64 tasks between two polls of its sockets. */

@@ -11,7 +11,7 @@ import io.regionstore.rpc.Address;
 /**
  * Lets the unrelated small reads of one turn of the event loop share a request. Only a read's first
  * attempt is shared, so that a large or unreadable row costs the others at most one attempt. See
- * journal/read-coalescing.md.
+ * journal/decisions/read-coalescing.md.
  */
 final class ReadCoalescer<O extends Operation> {
   /** About 30 gets or 15 scans. A larger request saves little more, and delays its first read. */

@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Compresses a sequence of inputs that consist of similar records, for data whose CPU time matters
  * more than its size. Where an {@link AdaptiveCompressor} selects zstd, it uses {@link
- * Codec#TEMPLATE} if that is at most an eighth larger. See journal/template-codec.md. Not
+ * Codec#TEMPLATE} if that is at most an eighth larger. See journal/decisions/template-codec.md. Not
  * thread-safe.
  *
  * <p>A <em>probe</em> compares the two, at intervals and whenever the template's ratio worsens. If

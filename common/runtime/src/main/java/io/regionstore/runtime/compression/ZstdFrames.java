@@ -7,7 +7,7 @@ import java.lang.ref.Cleaner;
 
 /**
  * Implements {@link Codec#ZSTD}. Thread-safe. The measurements behind the parameters are in
- * journal/codecs.md.
+ * journal/decisions/codecs.md.
  */
 final class ZstdFrames {
   /**

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a log segment's small appends only to its local replica, which forwards them to the other
- * two. That saves the writer two of three calls. See journal/forwarded-appends.md.
+ * two. That saves the writer two of three calls. See journal/decisions/forwarded-appends.md.
  *
  * <p>An append is kept until all replicas have acknowledged it. After a failure or a delay, the
  * kept appends are sent directly, and a replica that has them acknowledges them again. No append is

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The disk files of deleted replicas, or those that have left the journal, kept for new ones to
  * overwrite. The sync of an overwritten block changes no file system metadata, and a block that is
  * never freed causes no discard request, behind which log commits would wait. See
- * journal/store-file-recycling.md. Owned by the event loop.
+ * journal/decisions/store-file-recycling.md. Owned by the event loop.
  */
 public final class RecycledFiles {
   private static final long MAX_FILE_BYTES = 128 << 20;

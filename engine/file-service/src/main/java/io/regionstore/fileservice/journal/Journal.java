@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * The sequential, group-committed storage that all log segments on a file server share. See
- * journal/shared-journal.md. Owned by the event loop.
+ * journal/decisions/shared-journal.md. Owned by the event loop.
  */
 public final class Journal {
   private final DiskScheduler scheduler;

@@ -28,7 +28,8 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class JournalFiles {
   /**
-   * Bounds how long a quiet journal keeps the bytes of a deleted segment. See journal/erasure.md.
+   * Bounds how long a quiet journal keeps the bytes of a deleted segment. See
+   * journal/decisions/erasure.md.
    */
   private static final Duration MAX_FILE_AGE = Duration.ofMinutes(5);
 

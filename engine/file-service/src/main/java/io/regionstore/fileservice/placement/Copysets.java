@@ -13,7 +13,7 @@ import java.util.SplittableRandom;
 
 /**
  * The sets of three file servers on which files are placed. Three lost disks destroy files only if
- * they form one of these sets. Immutable. See journal/copysets.md.
+ * they form one of these sets. Immutable. See journal/decisions/copysets.md.
  *
  * <p>The servers are ordered on several hash rings. On each ring, every server forms a set with the
  * next two of other failure domains. So all processes derive the same sets from the list of

@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 /**
  * Plans one round of replica moves, file by file. A move either brings a file into one of the
  * {@link Copysets}, or keeps it in them and evens out the utilization of two disks. So repeated
- * rounds end in a state without moves. See journal/copysets.md.
+ * rounds end in a state without moves. See journal/decisions/copysets.md.
  */
 public final class RebalancePlanner {
   /** The difference in utilization from which data moves between two disks. */

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 /**
  * The sets of servers on which the shards of new conversions are placed. There are few, so that
  * four lost disks rarely share a file. Every pair of servers shares about equally many, so that all
- * disks take an equal part in a rebuild. Immutable. See journal/erasure-coding.md.
+ * disks take an equal part in a rebuild. Immutable. See journal/decisions/erasure-coding.md.
  */
 public final class ShardGroups {
   private static final int GROUPS_PER_SERVER = 2;

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each peer checks its own mount id, incarnation and fence, so the path does not affect safety.
  * After any failure, the forwarder rejects all appends, and the writer calls the replicas directly.
- * See journal/forwarded-appends.md. Owned by the event loop.
+ * See journal/decisions/forwarded-appends.md. Owned by the event loop.
  */
 final class AppendForwarder {
   private record Peer(Address address, long mountId, long incarnation) {}

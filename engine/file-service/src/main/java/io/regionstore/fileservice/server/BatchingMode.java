@@ -9,8 +9,8 @@ import java.util.Set;
 /**
  * Trades a few milliseconds of latency for CPU time while this server forwards for many logs. Each
  * has too few rows for a group commit of its own, so this server does the batching: it reads its
- * sockets and commits its journal at intervals. See journal/forwarded-appends.md. Owned by the
- * event loop.
+ * sockets and commits its journal at intervals. See journal/decisions/forwarded-appends.md. Owned
+ * by the event loop.
  */
 final class BatchingMode {
   /** The mode starts when this many segments have an append in one window. */

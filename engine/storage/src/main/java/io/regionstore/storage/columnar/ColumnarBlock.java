@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Numbers are varints, in zigzag form if they can be negative. The bit streams of the {@link
  * IntegerSequence}s follow in the order in which the directory names them, each padded to a byte. A
  * row's timestamp is that of its first cell. A row is a {@link PathNode path} through {@link
- * ColumnDecoder columns}, of which the first holds the keys. See journal/columnar-blocks.md.
+ * ColumnDecoder columns}, of which the first holds the keys. See
+ * journal/decisions/columnar-blocks.md.
  */
 public final class ColumnarBlock {
   /** Bytes after the end of the data that loads and stores of whole words may touch. */

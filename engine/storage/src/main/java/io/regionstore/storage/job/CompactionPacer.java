@@ -12,7 +12,8 @@ import java.util.function.Supplier;
 /**
  * Chooses the bytes a second that all compactions together may append, so that a server's flushes
  * and compactions add up to an even load. Compactions follow the flush rate between flushes, and
- * drain their backlog over a fixed time. See journal/compaction-pacing.md. Owned by the event loop.
+ * drain their backlog over a fixed time. See journal/decisions/compaction-pacing.md. Owned by the
+ * event loop.
  */
 public final class CompactionPacer {
   /** The time constant of the flush rate's moving average, and of a backlog's decay. */
@@ -29,7 +30,7 @@ public final class CompactionPacer {
   /** Below this flush rate, further rewrites do not compete with ingest for the disks. */
   private static final double BUSY_FLUSH_BYTES_PER_SECOND = 1 << 20;
 
-  /** Twice the longest default group commit interval. See journal/peak-rate.md. */
+  /** Twice the longest default group commit interval. See journal/decisions/peak-rate.md. */
   private static final Duration MAX_LOG_DELAY = Duration.ofMillis(8);
 
   private static final Duration PAUSE = Duration.ofMillis(5);

@@ -19,7 +19,7 @@ public final class ChunkPool {
 
   /**
    * The collector does not copy an array that is larger than a heap region. With huge pages,
-   * Shenandoah's regions have 2 MiB in heaps below 8 GiB. See journal/peak-rate.md.
+   * Shenandoah's regions have 2 MiB in heaps below 8 GiB. See journal/decisions/peak-rate.md.
    */
   public static final int LARGE_CHUNK_BYTES = (4 << 20) - ARRAY_HEADER_BYTES;
 

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 
 /**
  * Plans the compactions that remove expired cells, dropped families and tombstones. Files are
- * listed oldest first. See journal/expiry-and-tombstones.md.
+ * listed oldest first. See journal/decisions/expiry-and-tombstones.md.
  *
  * @param minOperationTimeNanos older deduplication records may be discarded
  */

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 /**
  * Makes a region's compactions and splits agree on keys. A guard is a likely split key at which a
  * compaction starts a new output file, so that the split leaves no reference to that output. See
- * journal/split-guards.md.
+ * journal/decisions/split-guards.md.
  *
  * @param keyAtQuantile returns the key below which the given share of the region's bytes lies
  */

@@ -12,7 +12,7 @@ import java.util.List;
 /**
  * Divides the files of an expiring region into windows that no merge crosses, so that each expires
  * as a whole. Windows follow the times of flushes, which no client's timestamp can disturb. See
- * journal/expiry-and-tombstones.md.
+ * journal/decisions/expiry-and-tombstones.md.
  */
 final class TimeWindows {
   /** A window spans at most the age limit divided by this, which bounds the expired bytes. */

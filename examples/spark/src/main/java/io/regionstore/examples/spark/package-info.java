@@ -1,4 +1,4 @@
-/** Example jobs for the Spark data source. See docs/spark.md. */
+/** Example jobs for the Spark data source. See docs/guides/spark.md. */
 @NullMarked
 package io.regionstore.examples.spark;
 

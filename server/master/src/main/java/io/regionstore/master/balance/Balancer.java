@@ -29,7 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Decides which regions move, for every {@link Reason}. See journal/slow-servers.md. */
+/** Decides which regions move, for every {@link Reason}. See journal/decisions/slow-servers.md. */
 public final class Balancer {
   private static final Duration BALANCE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration DRAIN_INTERVAL = Duration.ofMillis(50);

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>{@link SurvivedDelays} and the {@link PauseTail} raise these timeouts. Time advances by at
  * most two ticks at once, so a pause of this process does not count against its peers. See
- * journal/health-policy.md.
+ * journal/decisions/health-policy.md.
  */
 public final class FailureDetector {
   private static final int TICKS_PER_TIMEOUT = 40;

@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
  * <p>A process that the {@link FailureDetector} suspects gets no regions, and is fenced at its
  * verdict. So is a server with a {@link Symptom}, once that has counted for its timeout. A symptom
  * counts only while other servers and the {@link MasterObservations} show that a new owner would
- * not have it. See journal/health-policy.md.
+ * not have it. See journal/decisions/health-policy.md.
  */
 final class HealthPolicy {
   /**

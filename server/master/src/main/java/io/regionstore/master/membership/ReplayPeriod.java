@@ -5,7 +5,7 @@ import java.util.function.LongSupplier;
 
 /**
  * The time in which replays, and their clients' backlog, distort the servers' latencies and rates.
- * See journal/incident-feedback.md.
+ * See journal/decisions/incident-feedback.md.
  */
 public final class ReplayPeriod {
   private static final Duration BACKLOG_DURATION = Duration.ofSeconds(10);

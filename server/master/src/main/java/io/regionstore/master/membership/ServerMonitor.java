@@ -57,7 +57,7 @@ public final class ServerMonitor {
 
   /**
    * In a larger cluster, only a region's old and new owner learn of its move before their next
-   * periodic heartbeat. See journal/lean-servers.md.
+   * periodic heartbeat. See journal/decisions/lean-servers.md.
    */
   private static final int MAX_BROADCAST_SERVER_COUNT = 32;
 

@@ -6,7 +6,7 @@ import java.util.Deque;
 /**
  * The share of an ordinary server's load, from 0 to 1, that one server may have. It falls
  * multiplicatively while the server is an outlier, and rises additively after a hold period. Times
- * are counted in samples, of which there is one per second. See journal/slow-servers.md.
+ * are counted in samples, of which there is one per second. See journal/decisions/slow-servers.md.
  */
 public final class ServerWeight {
   /** A single pause that the failure detector tolerates affects at most two samples. */

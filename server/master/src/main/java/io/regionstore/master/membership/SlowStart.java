@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * Makes a new process of a loaded cluster take its regions gradually, while it compiles its code.
  * Meanwhile it is not ready, if the cluster misses its capacity, so a rolling restart waits for it.
- * See journal/warm-starts.md.
+ * See journal/decisions/warm-starts.md.
  */
 public final class SlowStart {
   /** New processes are ready once together they lack at most this share of all servers' weight. */

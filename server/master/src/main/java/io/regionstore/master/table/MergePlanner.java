@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only the cause and the time of a boundary are stored. All else is observed in this term, so a
  * failover can only delay a merge. Each call continues a rotation over all regions by a bounded
- * number of them. See journal/region-merge.md.
+ * number of them. See journal/decisions/region-merge.md.
  */
 final class MergePlanner {
   static final int MAX_REGIONS_PER_CALL = 500;

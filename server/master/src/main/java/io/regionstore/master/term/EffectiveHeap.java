@@ -1,6 +1,6 @@
 package io.regionstore.master.term;
 
-/** The heap size of which the master's limits are shares. See docs/master.md. */
+/** The heap size of which the master's limits are shares. See docs/internals/master.md. */
 final class EffectiveHeap {
   /** The JVM, the metadata region, and the buffers of commits in flight. */
   private static final long RESERVED_BYTES = 128 << 20;

@@ -17,7 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Pauses each new owner of a region just before it serves, and resumes the previous one, so only
- * one process is paused at a time. See journal/overlapping-faults-prolong-failure-detection.md.
+ * one process is paused at a time. See
+ * journal/bugs/overlapping-faults-prolong-failure-detection.md.
  */
 class SuccessivePausesTest {
   private static final Duration MAX_STALL = Duration.ofSeconds(2);

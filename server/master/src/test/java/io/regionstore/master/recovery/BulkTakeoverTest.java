@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A dead server has more regions than fit a takeover, and their claims are slow. All durations are
- * simulated. See journal/splits-settle-late-after-restart.md.
+ * simulated. See journal/bugs/splits-settle-late-after-restart.md.
  */
 class BulkTakeoverTest {
   private static final int REGION_COUNT = 9_000;

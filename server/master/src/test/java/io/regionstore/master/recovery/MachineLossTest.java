@@ -184,7 +184,7 @@ class MachineLossTest {
         .hasSize(REGION_COUNT / SERVER_COUNT);
   }
 
-  /** See journal/overlapping-faults-prolong-failure-detection.md. */
+  /** See journal/bugs/overlapping-faults-prolong-failure-detection.md. */
   @Test
   void recoversWithin2SecondsIfTheMasterPausesJustBeforeItsVerdict() {
     cluster.getProcess("server-0").pause();

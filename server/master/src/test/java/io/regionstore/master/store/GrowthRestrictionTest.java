@@ -30,7 +30,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** What a cluster does under a growth restriction. See journal/clones-fill-master-heap.md. */
+/** What a cluster does under a growth restriction. See journal/bugs/clones-fill-master-heap.md. */
 class GrowthRestrictionTest {
   private static final int ROW_COUNT = 20;
   private static final String LIMIT_ERROR = "bytes of the master's heap";

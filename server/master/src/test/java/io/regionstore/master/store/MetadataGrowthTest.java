@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Compares the master's estimate of a table's metadata with {@code master.max-heap-size}. See
- * journal/clones-fill-master-heap.md.
+ * journal/bugs/clones-fill-master-heap.md.
  */
 class MetadataGrowthTest {
   private static final long HEAP_BYTES = 128 << 10;

@@ -13,7 +13,8 @@ import java.util.stream.Collectors;
 
 /**
  * Divides each rate limit among the region servers, max-min fairly by their reported demands. Its
- * state is only in the master's memory. See journal/rate-limits.md. Confined to the event loop.
+ * state is only in the master's memory. See journal/decisions/rate-limits.md. Confined to the event
+ * loop.
  */
 public final class ShareAllocator {
   private static final long REPORT_LIFETIME_NANOS = Duration.ofMillis(2_500).toNanos();

@@ -3,7 +3,8 @@
  * and its copy in each process.
  *
  * <p>No process polls the record. Each coordinator compares the revision in a node's heartbeat with
- * that of its own tree, and responds with the record if they differ. See journal/feature-levels.md.
+ * that of its own tree, and responds with the record if they differ. See
+ * journal/decisions/feature-levels.md.
  */
 @NullMarked
 package io.regionstore.monitoring.configuration;

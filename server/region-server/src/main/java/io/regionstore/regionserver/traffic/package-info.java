@@ -1,4 +1,4 @@
-/** Rate limits and per-table metrics of reads and writes. See journal/rate-limits.md. */
+/** Rate limits and per-table metrics of reads and writes. See journal/decisions/rate-limits.md. */
 @NullMarked
 package io.regionstore.regionserver.traffic;
 

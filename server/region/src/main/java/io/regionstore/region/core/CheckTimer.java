@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Runs a check of a host's regions after the events that can change its result, and otherwise only
- * every {@link #FALLBACK_INTERVAL}. See journal/lean-servers.md.
+ * every {@link #FALLBACK_INTERVAL}. See journal/decisions/lean-servers.md.
  */
 public final class CheckTimer {
   /** A check's result while it has work in progress: it then runs again without an event. */

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The memory for the copies of large log entries, over all attempts of one replay. An attempt keeps
  * it until its last spill has ended. One that cannot get more fails instead of waiting, so a
- * waiting replay holds no buffer. See journal/replay-of-large-entries.md.
+ * waiting replay holds no buffer. See journal/bugs/replay-of-large-entries.md.
  *
  * <p>The log's decoder calls {@link #reserveEntry}. The event loop calls the other methods, and
  * only while no decoder runs.

@@ -38,7 +38,10 @@ public final class RegionSettings {
           "true",
           "Whether a server sends its unflushed rows to followers, which take over its regions without replaying its log. It costs one more transfer of each row.");
 
-  /** At 1 byte, a follower inserts each row at once. journal/log-followers.md has the costs. */
+  /**
+   * At 1 byte, a follower inserts each row at once. journal/decisions/log-followers.md has the
+   * costs.
+   */
   public static final Setting<Long> FOLLOWER_BACKLOG =
       Setting.ofSize(
           "region.follower-backlog",

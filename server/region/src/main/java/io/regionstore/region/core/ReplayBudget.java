@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 /**
  * Keeps the replays of one host within {@link RegionSettings#MEMTABLE_MEMORY}. None that has
  * started waits for memory that another holds: it spills its own rows to files instead. See
- * journal/bounded-replay.md. Any thread may call the predicates.
+ * journal/decisions/bounded-replay.md. Any thread may call the predicates.
  */
 public final class ReplayBudget {
   /** The read-ahead and the batches of one running replay, which are not memtable memory. */

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Measures a host's requests for the console and the balancer. It counts every request and row, and
  * samples keys. It has no timer: the master's periodic report collects the results.
  *
- * <p>Confined to the event loop. See journal/console.md.
+ * <p>Confined to the event loop. See journal/decisions/console.md.
  */
 public final class RequestStatistics {
   private static final Duration MIN_SLOW_DURATION = Duration.ofMillis(100);

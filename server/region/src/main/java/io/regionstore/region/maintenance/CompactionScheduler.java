@@ -32,7 +32,7 @@ public final class CompactionScheduler {
 
   /**
    * A busy server starts deferrable merges only above this many files per region. That keeps the
-   * count level while splits multiply the regions. See journal/file-count-target.md.
+   * count level while splits multiply the regions. See journal/decisions/file-count-target.md.
    */
   private static final int TARGET_MEAN_FILE_COUNT = 16;
 

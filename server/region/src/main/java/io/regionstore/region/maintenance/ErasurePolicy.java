@@ -18,7 +18,7 @@ import java.util.function.UnaryOperator;
 /**
  * Bounds how long store files keep bytes that no read can return: masked rows, the dead parts of
  * shared files, and deleted cells in deduplication records. It decides from region records and
- * cluster time, so a restart or a move delays nothing. See journal/erasure.md.
+ * cluster time, so a restart or a move delays nothing. See journal/decisions/erasure.md.
  */
 final class ErasurePolicy {
   /** A busy region has merged its shared files by then in any case. */

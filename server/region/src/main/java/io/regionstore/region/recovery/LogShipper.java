@@ -19,7 +19,7 @@ import java.util.WeakHashMap;
 
 /**
  * Ships each row of a host's log to the follower that would take its region over, which then
- * replays only the log's tail. See journal/log-followers.md. Owned by the event loop.
+ * replays only the log's tail. See journal/decisions/log-followers.md. Owned by the event loop.
  */
 public final class LogShipper {
   private static final Duration IDLE_UPDATE_INTERVAL = Duration.ofSeconds(1);

@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 
 /**
  * Replays generated log entries into memtables that are then released, so that the JIT has compiled
- * the per-row code before a range waits for it. See journal/recovery-time.md.
+ * the per-row code before a range waits for it. See journal/decisions/recovery-time.md.
  */
 public final class ReplayWarmup {
   private static final int ROUND_COUNT = 8;

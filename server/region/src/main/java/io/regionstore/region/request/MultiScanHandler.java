@@ -24,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
  * Serves one page of each of many scans, under the rules of {@link ReadHandler}.
  *
  * <p>A response covers a prefix of the scans, which ends at a bound on time, bytes or block loads.
- * The client requests the rest again. See journal/multi-range-scans.md.
+ * The client requests the rest again. See journal/decisions/multi-range-scans.md.
  */
 public final class MultiScanHandler {
   private static final int RESPONSE_TARGET_BYTES = 1 << 20;

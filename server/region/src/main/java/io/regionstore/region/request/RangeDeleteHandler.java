@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A crash before the commit point deletes nothing. A split, merge or move that commits first
  * fails the attempt, and one that commits later inherits the tombstone. See
- * journal/range-delete.md.
+ * journal/decisions/range-delete.md.
  */
 public final class RangeDeleteHandler {
   /** Bounds the commits that a split or flush waits behind. */

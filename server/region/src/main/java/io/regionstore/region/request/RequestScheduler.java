@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * time runs next, and serves its clients in round-robin order. The event loop polls its sockets
  * between turns.
  *
- * <p>Confined to the event loop. See journal/request-scheduling.md and journal/overload.md.
+ * <p>Confined to the event loop. See journal/decisions/request-scheduling.md and
+ * journal/decisions/overload.md.
  */
 public final class RequestScheduler {
   static final Duration TURN_BUDGET = Duration.ofMillis(4);

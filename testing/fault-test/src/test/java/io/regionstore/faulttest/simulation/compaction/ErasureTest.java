@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
  * codec changes, and each test first confirms that the search finds the value.
  */
 class ErasureTest {
-  /** As docs/operations.md states it. */
+  /** As docs/guides/operations.md states it. */
   private static final Duration ERASURE_DEADLINE = Duration.ofMinutes(15);
 
   private static final int VALUE_BYTES = 2_000;

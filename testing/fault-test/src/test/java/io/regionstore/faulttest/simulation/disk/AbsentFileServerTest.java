@@ -113,7 +113,7 @@ class AbsentFileServerTest {
     assertServes("old");
   }
 
-  /** See journal/absent-process-stops-service-after-power-loss.md. */
+  /** See journal/bugs/absent-process-stops-service-after-power-loss.md. */
   @Test
   @Tag("expected-failure")
   void servesWithin30SecondsOfPowerLossWithoutAbsentServer() {

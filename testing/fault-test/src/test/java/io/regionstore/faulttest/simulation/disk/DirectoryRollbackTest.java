@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** See journal/client-never-finds-owner-after-rollback.md. */
+/** See journal/bugs/client-never-finds-owner-after-rollback.md. */
 class DirectoryRollbackTest {
   private ScriptedCluster script;
   private List<Node> nodes;

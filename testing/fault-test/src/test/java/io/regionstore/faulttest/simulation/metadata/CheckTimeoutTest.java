@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** See journal/check-hangs-without-write-quorum.md. */
+/** See journal/bugs/check-hangs-without-write-quorum.md. */
 class CheckTimeoutTest {
   /** The client option that {@code --timeout} sets. */
   private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(1);

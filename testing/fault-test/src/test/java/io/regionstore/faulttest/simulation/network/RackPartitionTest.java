@@ -260,7 +260,7 @@ class RackPartitionTest {
     assertEveryServerCanServe(script);
   }
 
-  /** See journal/relayed-file-calls.md. */
+  /** See journal/decisions/relayed-file-calls.md. */
   @Test
   @Tag("expected-failure")
   void movesFlushedRegionToRackOfItsFilesWithoutRelay() {
