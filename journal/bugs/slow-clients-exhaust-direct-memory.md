@@ -6,7 +6,7 @@
 **Cause.** Unsent responses were bounded per connection only, and partial frames by their own size only. The JDK blocks the event loop before it throws that error.
 An oversized or denied request was also buffered whole before its rejection.
 
-**Fix.** All connections of a process share the [budgets](../../docs/internals/architecture.md#buffers) of `TransportMemory`. A request's method and size are checked at its header.
+**Fix.** All connections of a process share the [budgets](../../docs/limits.md#overload) of `TransportMemory`. A request's method and size are checked at its header.
 
 **Measurements.** 60 s each, with the same heaps, and the cluster, clients and proxies on 3 CPUs. No run logged an `OutOfMemoryError`.
 

@@ -86,3 +86,24 @@ Two delays do not scale: replicas stay for 32 s after a conversion, and deleted 
 
 Three attempts to measure a slowed rebuild on two cores failed: they stored too little data in the time available, and `file-server.repair-rate` has a minimum of 1 MiB.
 At that rate, a rebuild of a minute needs about 150 MB on the lost disk. The extrapolation of 5.7 to 6.6 hours stands. A tenth more for the sources' throttles would bring it under 6, and was not tried, because its effect on the p99 needs a measurement.
+
+## Latency and rebuild rates
+
+`bench/measure-erasure-coding` ran ten file servers on the shared disk of a virtual AMD EPYC machine.
+
+| `latency`: 80,000 rows/s on 16 cores, p99 in ms over 10 s, three runs | writes | reads |
+| --- | --- | --- |
+| No conversion | 7.4 to 7.9 | 5.1 to 5.5 |
+| From the moment when a backlog of an estimated 1.5 GB is due | 25 to 34 | 10 to 13 |
+| From the loss of a server with 260 MB, which was repaired after 7 to 8 s | 15 to 23 | 7.0 to 7.8 |
+
+The sources' throttles limit a rebuild to a third of `file-server.repair-rate` per remaining server.
+
+| rebuild of an idle cluster, one run each | rebuilt | share of that limit |
+| --- | --- | --- |
+| `rebuild`: ten servers on 12 cores, default rate | 89 MB in 0.6 s, or 149 MB/s | 74% |
+| Ten servers with TLS on 2 cores, `file-server.repair-rate=1MiB` | 35 MB in 17.5 s | 64% |
+| `RebuildRateTest`: 60 simulated servers, whose disks and network are no limit | 1.1 GB/s | 83% |
+
+At the two measured shares, **20 TB would take 5.7 to 6.6 hours with 60 servers**, and 37 to 43 hours with ten.
+That is extrapolated: each server must send and receive about 100 MB/s, which real servers have done only for that 0.6 s.

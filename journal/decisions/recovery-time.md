@@ -89,3 +89,31 @@ before all changes then had 3 false detections, and the new one 2.
 
 With 100 region servers on 16 cores, the restart of all JVMs took 45 s. The guess was that 100 warm-ups took the CPU from the
 recovery. Delaying each by twice its JVM's start time gave 53 s with the same seed, on a machine that was busier. The delay was not kept.
+
+## All scenarios of version 0.1
+
+These figures are of `fault-test recovery` on version 0.1. They were measured with `--rate 80000 --trials 20`, each run on an 8-core virtual AMD EPYC that also ran the load generator and was 56% to 89% busy.
+A killed process is restarted, so the next trial meets a JVM that is 4 s old. The CPU saturation adds four spinning processes per core for 10 s.
+
+| scenario | trials | median stall, ms | longest stall, ms | target |
+| --- | --- | --- | --- | --- |
+| `region-server-killed` | 140 | 768 | 2,513 | 1 s: **missed** in 26 trials |
+| `region-server-killed-in-split` | 40 | 590 | 995 | 1 s: met |
+| `region-server-paused` | 40 | 1,347 | 2,399 | 2 s: **missed** in 2 trials |
+| `region-server-cut-off` | 40 | 1,288 | 1,972 | 2 s: met |
+| `master-killed-in-split` | 20 | 569 | 860 | 2 s: met |
+| `master-paused-in-split` | 40 | 1,424 | 1,986 | 2 s: met |
+| `file-server-killed` | 20 | 28 | 84 | 100 ms: met |
+| `file-server-paused` | 20 | 16 | 82 | 100 ms: met |
+| `coordinator-killed` | 20 | 18 | 135 | 100 ms: **missed** in the first trial |
+| `coordinator-paused` | 20 | 16 | 46 | 100 ms: met |
+| `coordinator-cut-off` | 20 | 30 | 240 | none |
+| `cpu-saturation` | 40 | 1,345 | 7,048 | No cascade: 2 false detections in all |
+
+Six of the seven runs of `region-server-killed` had medians of 604 to 801 ms and no stall above 1,175 ms. The seventh, on a machine that lost
+3% to 12% of its CPU time to its host, had a median of 1,480 ms and 18 of the misses.
+
+Every scenario held 80,000 rows/s, except the CPU saturation, which held 64,000 to 71,000. The stalls that exceed their target after a pause
+or a coordinator's fault all fell in a cluster's first 30 s, while every JVM compiles and touches its heap for the first time.
+
+These runs precede the [followers](log-followers.md), so each included a full replay.

@@ -216,3 +216,20 @@ The 250,000 acknowledged operations, 2,117 splits, 40 million audited rows and 3
 | The same, among the splits that a fault overlapped | 0.8 s | 0.4 s |
 | Split stall p99 in the fleet's probes | 1.0 s of 275 splits | 1.6 s of 252 splits |
 | The fleet's rate, with a fault every 8 s | 73,000 rows/s. It **did not catch up** after the overload, and ended about 20 s behind | 80,000 rows/s, with no failed operation |
+
+## The check before release 0.3.0
+
+Models that wrote none of the code checked commit `a20ef78e` on one machine, and others then checked the fixes. The bugs that they found are fixed, or are [known issues](../../docs/known-issues.md).
+**Every such check so far has found new bugs.** This one found 16, among them expired cells that returned, revocations that wrongly succeeded, and steps for reverting an upgrade that lost tables.
+
+| check | result |
+| --- | --- |
+| Four recorded histories, with 18 minutes of kills, pauses, partitions, wrong clocks, and full, failing, corrupt and lost disks | No lost write or wrong result. With full disks, on shared CPUs, the split stall p99 was 10 and 20 s |
+| About 489,000 writes of the released clients, and 265,000 through the gateway, under faults | No violation |
+| About 500 restores, 470 clones and 230 undrops under faults | No violation |
+| Upgrades of clusters of 0.1.0 and 0.2.0, with their own clients and backups | No wrong row in 62 checks |
+| [A soak of 80 minutes](soaks.md#80-minutes), with 969 faults and 15,099 splits | No violation, and no growing resource. [Two earlier ones](soaks.md#two-soaks-that-missed-the-time-to-settle) on 4 saturated CPUs **missed** the 30 s to settle |
+
+Of [three 9-minute fault tests](../bugs/overlapping-faults-prolong-failure-detection.md#the-three-seeds-after-the-fix) of the earlier commit `67f9ccb7`, one **missed** promise 4, with a merge p99 of 2.4 s.
+Two 5-minute ones after the fixes had no violation, and a split p99 of 1.3 s (seed 41901, `afd2c2c1`) and 0.7 s (seed 41902, `b85a1c1f`).
+The second had a **merge p99 of 2.6 s**, which the test does not judge for its 248 merges.

@@ -119,7 +119,7 @@ at commit `daec0ef`, passed. **Both runs on 8 cores failed on time.** Do not put
 | --- | --- | --- | --- |
 | 29 | 57 | 119 | 36 |
 
-The stall of a [move](../../docs/internals/architecture.md#move) is about seven round trips in series: the hand-over, the target's log append and commit, the client's redirect, and its first write. A server's first
+The stall of a [move](../../docs/internals/architecture.md#moves-and-merges) is about seven round trips in series: the hand-over, the target's log append and commit, the client's redirect, and its first write. A server's first
 moves, which the benchmark leaves in its warm-up, are slower.
 
 With `301d7a6`, a fourth server joined three with 4,000 regions, at 20,000 rows/s. It had 483 regions after 10 s, and 547 when the costs were even, since the busiest

@@ -55,7 +55,7 @@ The median second misses the targets too, with a p99 of 51 to 65 ms for writes a
 **A write waits for the slowest of its requests.** A batch of 50 random rows is about 48 requests, and reaches nearly every machine. The mean request took 6 to 10 ms in its server, and longest on the machine with the most steal time.
 The event loops waited for a CPU longer than they ran, although three of a machine's cores were idle. At half the density, with as much steal time, they waited 0.4 times as long as they ran.
 
-**A split waits for the master.** Regions were offline for 111 ms on average, while the master's event loop, which commits each split, was 85% busy. Each generator [lists the table's regions](../../docs/reference/benchmarks.md#splits) about once a second.
+**A split waits for the master.** Regions were offline for 111 ms on average, while the master's event loop, which commits each split, was 85% busy. Each generator [lists the table's regions](../../docs/reference/benchmarks.md#the-fleet-workload) about once a second.
 In a profile at half the density, those lists were 45% of that loop's time, and the servers' reports, which a list refreshes, 25%. No run without the lists confirms this cause.
 
 ### CPU time and memory

@@ -33,7 +33,7 @@ This soak was part of [the check before the speed work](independent-checks.md#th
 
 ## An hour, with the bounds
 
-[`fault-test soak --duration 1h`](../../docs/internals/fault-testing.md#soak) ran commit `daec0ef` for 61 minutes on a 6-core virtual machine. Its 27 cycles had 909 faults,
+[`fault-test soak --duration 1h`](../../docs/internals/testing.md#soak) ran commit `daec0ef` for 61 minutes on a 6-core virtual machine. Its 27 cycles had 909 faults,
 17,740 splits, 6,254 moves and 3.0 million recorded operations, and no violation. The split stall p99 of a cycle was at most 0.7 s, and the longest stall 19 s.
 Among the splits that a fault overlapped, the p99 was over 2 s in three cycles, and at most 2.5 s.
 
