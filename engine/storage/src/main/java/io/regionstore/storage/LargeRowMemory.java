@@ -1,5 +1,6 @@
 package io.regionstore.storage;
 
+import io.regionstore.runtime.WeightedSemaphore;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,24 +23,27 @@ public final class LargeRowMemory {
 
   private static final long MAX_MEMTABLE_EXCESS_BYTES = 32 << 20;
 
-  private final SharedMemoryBudget requestBudget = new SharedMemoryBudget(ROW_BUDGET_BYTES);
-  private final SharedMemoryBudget jobBudget = new SharedMemoryBudget(ROW_BUDGET_BYTES);
-  private final SharedMemoryBudget payloadBudget = new SharedMemoryBudget(PAYLOAD_BUDGET_BYTES);
+  private final WeightedSemaphore requestBudget =
+      new WeightedSemaphore("large rows", ROW_BUDGET_BYTES);
+  private final WeightedSemaphore jobBudget =
+      new WeightedSemaphore("large entries of jobs", ROW_BUDGET_BYTES);
+  private final WeightedSemaphore payloadBudget =
+      new WeightedSemaphore("large writes", PAYLOAD_BUDGET_BYTES);
   private final Map<StorageEngine, Long> maxMemtableBytesByEngine = new ConcurrentHashMap<>();
   private final AtomicInteger suspendedRequestCount = new AtomicInteger();
 
   /** Returns the bound on the large rows that requests read or write, until their responses. */
-  public SharedMemoryBudget getRequestBudget() {
+  public WeightedSemaphore getRequestBudget() {
     return requestBudget;
   }
 
   /** Returns the bound on the large entries that flushes and compactions copy. */
-  public SharedMemoryBudget getJobBudget() {
+  public WeightedSemaphore getJobBudget() {
     return jobBudget;
   }
 
   /** Returns the bound on the encoded size of the large writes and updates in progress. */
-  public SharedMemoryBudget getPayloadBudget() {
+  public WeightedSemaphore getPayloadBudget() {
     return payloadBudget;
   }
 

@@ -1,6 +1,7 @@
 package io.regionstore.storage;
 
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.WeightedSemaphore;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
@@ -16,10 +17,10 @@ public final class RowReservation {
 
   /** {@code reservation} lasts until {@code release} completes. */
   private record Grant(
-      SharedMemoryBudget.Reservation reservation, CompletableFuture<Void> release) {}
+      WeightedSemaphore.Reservation reservation, CompletableFuture<Void> release) {}
 
   private final LargeRowMemory memory;
-  private final SharedMemoryBudget budget;
+  private final WeightedSemaphore budget;
   private final Executor loop;
   private final IntSupplier requestBytes;
   private @Nullable Grant grant;

@@ -3,6 +3,7 @@ package io.regionstore.gateway;
 import io.regionstore.protocol.Limits;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.runtime.WeightedSemaphore;
 import java.util.concurrent.Executor;
 
 /** The reservations of one call for its request and its unsent responses. */
@@ -24,10 +25,10 @@ final class CallMemory {
   private final RequestLimits limits;
   private final long largeRequestCapacityBytes;
   private final long readCallCapacityBytes;
-  private final MemoryPool.Reservation baseReservation;
-  private final MemoryPool.Reservation largeRequestReservation;
-  private final MemoryPool.Reservation parsedReservation;
-  private final MemoryPool.Reservation responseReservation;
+  private final WeightedSemaphore.Reservation baseReservation;
+  private final WeightedSemaphore.Reservation largeRequestReservation;
+  private final WeightedSemaphore.Reservation parsedReservation;
+  private final WeightedSemaphore.Reservation responseReservation;
 
   CallMemory(GatewayMemory memory, RequestLimits limits, ConnectionUsage usage) {
     this.limits = limits;
@@ -58,7 +59,7 @@ final class CallMemory {
     if (largeBytes > 0
         && !largeRequestReservation.tryResize(
             largeBytes, largeRequestCapacityBytes / 3 + 4 * largeBytes)) {
-      throw new StoreException(ErrorCode.UNAVAILABLE, largeRequestReservation.describeExhaustion());
+      throw createExhaustionError(ErrorCode.UNAVAILABLE, largeRequestReservation);
     }
   }
 
@@ -85,7 +86,7 @@ final class CallMemory {
   void reserveUnsentBytes(long sizeBytes) {
     if (!responseReservation.tryResize(Math.max(0, sizeBytes - CALL_OVERHEAD_BYTES))) {
       // UNAVAILABLE would state that the call had no effect.
-      throw new StoreException(ErrorCode.OUTCOME_UNKNOWN, responseReservation.describeExhaustion());
+      throw createExhaustionError(ErrorCode.OUTCOME_UNKNOWN, responseReservation);
     }
   }
 
@@ -114,7 +115,12 @@ final class CallMemory {
 
   private void resizeBaseReservation(long requestBytes) {
     if (!baseReservation.tryResize(CALL_OVERHEAD_BYTES + requestBytes)) {
-      throw new StoreException(ErrorCode.UNAVAILABLE, baseReservation.describeExhaustion());
+      throw createExhaustionError(ErrorCode.UNAVAILABLE, baseReservation);
     }
+  }
+
+  private static StoreException createExhaustionError(
+      ErrorCode code, WeightedSemaphore.Reservation reservation) {
+    return new StoreException(code, "the gateway's " + reservation.describeExhaustion());
   }
 }

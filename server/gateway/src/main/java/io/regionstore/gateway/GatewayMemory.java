@@ -1,5 +1,7 @@
 package io.regionstore.gateway;
 
+import io.regionstore.runtime.WeightedSemaphore;
+
 /**
  * The memory pools of a gateway, as fractions of its heap. Reads and writes, and small and large
  * messages, have separate pools, so that a backlog of one kind does not block the others.
@@ -8,39 +10,39 @@ package io.regionstore.gateway;
  */
 final class GatewayMemory {
   /** The fixed cost of each write call, and the start of its unparsed request. */
-  final MemoryPool writeCalls;
+  final WeightedSemaphore writeCalls;
 
   /** The same for all other calls. */
-  final MemoryPool readCalls;
+  final WeightedSemaphore readCalls;
 
   /** The rest of the unparsed requests. */
-  final MemoryPool largeRequests;
+  final WeightedSemaphore largeRequests;
 
-  final MemoryPool parsedWrites;
-  final MemoryPool parsedReads;
+  final WeightedSemaphore parsedWrites;
+  final WeightedSemaphore parsedReads;
 
   // Prefetching uses at most half of a pool of pages, so any one page fits in the other half.
-  final MemoryPool smallPages;
-  final MemoryPool largePages;
+  final WeightedSemaphore smallPages;
+  final WeightedSemaphore largePages;
 
   /** The pages of connections that hold few others, while the pool for their size is full. */
-  final MemoryPool sparePages;
+  final WeightedSemaphore sparePages;
 
-  final MemoryPool unsentResponses;
+  final WeightedSemaphore unsentResponses;
 
   /** Bounds the operations in the shards' clients, which may outlive their cancelled calls. */
   final long maxPendingBytes;
 
   GatewayMemory(long heapBytes) {
-    writeCalls = new MemoryPool("write calls", heapBytes / 32, heapBytes / 32);
-    readCalls = new MemoryPool("read and administrative calls", heapBytes / 12, heapBytes / 12);
-    largeRequests = new MemoryPool("large requests", heapBytes / 6, heapBytes / 12);
-    parsedWrites = new MemoryPool("parsed writes", heapBytes / 5, heapBytes / 7);
-    parsedReads = new MemoryPool("parsed reads", heapBytes / 16, heapBytes / 24);
-    smallPages = new MemoryPool("small pages", heapBytes / 32, heapBytes / 64);
-    largePages = new MemoryPool("large pages", heapBytes / 5, heapBytes / 10);
-    sparePages = new MemoryPool("spare pages", heapBytes / 32, Long.MAX_VALUE);
-    unsentResponses = new MemoryPool("unsent responses", heapBytes / 3, heapBytes / 6);
+    writeCalls = new WeightedSemaphore("write calls", heapBytes / 32);
+    readCalls = new WeightedSemaphore("read and administrative calls", heapBytes / 12);
+    largeRequests = new WeightedSemaphore("large requests", heapBytes / 6, heapBytes / 12);
+    parsedWrites = new WeightedSemaphore("parsed writes", heapBytes / 5, heapBytes / 7);
+    parsedReads = new WeightedSemaphore("parsed reads", heapBytes / 16, heapBytes / 24);
+    smallPages = new WeightedSemaphore("small pages", heapBytes / 32, heapBytes / 64);
+    largePages = new WeightedSemaphore("large pages", heapBytes / 5, heapBytes / 10);
+    sparePages = new WeightedSemaphore("spare pages", heapBytes / 32, Long.MAX_VALUE);
+    unsentResponses = new WeightedSemaphore("unsent responses", heapBytes / 3, heapBytes / 6);
     maxPendingBytes = heapBytes / 5;
   }
 

@@ -2,6 +2,7 @@ package io.regionstore.gateway;
 
 import io.regionstore.client.ScanPage;
 import io.regionstore.protocol.Limits;
+import io.regionstore.runtime.WeightedSemaphore;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +18,8 @@ final class PageReservation {
 
   private final GatewayMemory memory;
   private final ConnectionUsage usage;
-  private MemoryPool pool;
-  private MemoryPool.Reservation reservation;
+  private WeightedSemaphore pool;
+  private WeightedSemaphore.Reservation reservation;
   private long reservedBytes;
   private @Nullable PendingRequest pendingRequest;
 
@@ -49,7 +50,7 @@ final class PageReservation {
     return true;
   }
 
-  /** As {@link MemoryPool.Reservation#acquireBytes}. */
+  /** As {@link WeightedSemaphore.Reservation#acquireBytes}. */
   void acquireBytes(long sizeBytes, Executor loop, Runnable callback) {
     if (tryResize(sizeBytes, /* isPrefetch= */ false)) {
       callback.run();
@@ -109,7 +110,7 @@ final class PageReservation {
     if (usage.pageBytes - reservedBytes > memory.sparePages.getCapacityBytes() / 8) {
       return false;
     }
-    MemoryPool.Reservation spareReservation = memory.sparePages.createReservation(usage);
+    WeightedSemaphore.Reservation spareReservation = memory.sparePages.createReservation(usage);
     if (!spareReservation.tryResize(sizeBytes)) {
       return false;
     }
@@ -129,7 +130,8 @@ final class PageReservation {
   }
 
   private void selectPool(long sizeBytes) {
-    MemoryPool newPool = sizeBytes <= MAX_SMALL_PAGE_BYTES ? memory.smallPages : memory.largePages;
+    WeightedSemaphore newPool =
+        sizeBytes <= MAX_SMALL_PAGE_BYTES ? memory.smallPages : memory.largePages;
     if (!newPool.equals(pool)) {
       releaseReservation();
       pool = newPool;

@@ -2,6 +2,7 @@ package io.regionstore.gateway;
 
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.runtime.WaiterQueue;
 import java.util.concurrent.Executor;
 
 /**

@@ -1,6 +1,7 @@
 package io.regionstore.gateway;
 
 import io.regionstore.client.WriteSheddingPolicy;
+import io.regionstore.runtime.WeightedSemaphore;
 import java.time.Duration;
 
 /** Ends the writes to unavailable regions when writes to other regions need their memory. */
@@ -18,7 +19,7 @@ record WriteShedder(GatewayMemory memory) implements WriteSheddingPolicy {
 
   @Override
   public boolean shouldShedWrite(long unavailableNanos) {
-    MemoryPool calls = memory.writeCalls;
+    WeightedSemaphore calls = memory.writeCalls;
     return (unavailableNanos >= MIN_DELAY_BEFORE_REJECTION_NANOS
             && calls.getUsedBytes() > MAX_CALL_POOL_USAGE * calls.getCapacityBytes())
         || (unavailableNanos >= MIN_DELAY_WITH_WAITERS_NANOS && memory.parsedWrites.hasWaiters());

@@ -26,6 +26,7 @@ import io.grpc.stub.StreamObserver;
 import io.netty.channel.ReflectiveChannelFactory;
 import io.netty.channel.ServerChannel;
 import io.regionstore.rpc.NettyRuntime;
+import io.regionstore.runtime.WeightedSemaphore;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -253,7 +254,7 @@ class BoundedCallTest {
   }
 
   private void awaitEmptyPools() {
-    for (MemoryPool pool :
+    for (WeightedSemaphore pool :
         List.of(memory.writeCalls, memory.readCalls, memory.largeRequests, memory.parsedWrites)) {
       await().until(() -> pool.getUsedBytes() == 0);
     }

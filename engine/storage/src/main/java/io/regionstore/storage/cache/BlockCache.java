@@ -2,7 +2,7 @@ package io.regionstore.storage.cache;
 
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.MetricSink;
-import io.regionstore.storage.MemoryBudget;
+import io.regionstore.runtime.WeightedSemaphore;
 import io.regionstore.storage.file.BlockCodec;
 import io.regionstore.storage.file.BlockHandle;
 import io.regionstore.storage.file.SortedBlock;
@@ -37,7 +37,8 @@ public final class BlockCache {
   private final MissRateMonitor missRate;
   private final DecodedBlockCache decodedBlocks;
   private final CompressedBlockCache compressedBlocks;
-  private final MemoryBudget largeValueBudget = new MemoryBudget(LARGE_VALUE_BUDGET_BYTES);
+  private final WeightedSemaphore largeValueBudget =
+      new WeightedSemaphore("large values", LARGE_VALUE_BUDGET_BYTES);
   private long hitCount;
   private long missCount;
 
@@ -75,7 +76,7 @@ public final class BlockCache {
   }
 
   /** Returns the bound on the large values that loads and jobs hold outside this cache. */
-  public MemoryBudget getLargeValueBudget() {
+  public WeightedSemaphore getLargeValueBudget() {
     return largeValueBudget;
   }
 

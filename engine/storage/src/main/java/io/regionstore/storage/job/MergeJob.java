@@ -8,9 +8,9 @@ import io.regionstore.protocol.PackedMutations;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Throttle;
+import io.regionstore.runtime.WeightedSemaphore;
 import io.regionstore.runtime.compression.RecordCompressor;
 import io.regionstore.storage.FileAccess;
-import io.regionstore.storage.SharedMemoryBudget;
 import io.regionstore.storage.cache.BlockCache;
 import io.regionstore.storage.file.ExternalValue;
 import io.regionstore.storage.file.FileBuffer;
@@ -58,7 +58,7 @@ public final class MergeJob {
       Environment environment,
       FileAccess fileAccess,
       BlockCache cache,
-      SharedMemoryBudget largeEntryBudget,
+      WeightedSemaphore largeEntryBudget,
       int blockBytes,
       long maxFileBytes,
       Throttle throttle,

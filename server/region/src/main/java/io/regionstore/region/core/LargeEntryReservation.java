@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
-import io.regionstore.storage.SharedMemoryBudget;
+import io.regionstore.runtime.WeightedSemaphore;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -28,13 +28,13 @@ public final class LargeEntryReservation {
   /** A dictionary, a batch or a decoded delta, a recovery buffer, a memtable, and a spill. */
   private static final long COPY_COUNT = 5;
 
-  private final SharedMemoryBudget budget;
+  private final WeightedSemaphore budget;
   private final Executor loop;
-  private SharedMemoryBudget.@Nullable Reservation reservation;
+  private WeightedSemaphore.@Nullable Reservation reservation;
   private long requiredBytes;
   private boolean isRefused;
 
-  LargeEntryReservation(SharedMemoryBudget budget, Executor loop) {
+  LargeEntryReservation(WeightedSemaphore budget, Executor loop) {
     this.budget = budget;
     this.loop = loop;
   }

@@ -1,13 +1,13 @@
 package io.regionstore.region.core;
 
+import io.regionstore.runtime.WeightedSemaphore;
 import io.regionstore.storage.LargeRowMemory;
-import io.regionstore.storage.SharedMemoryBudget;
 
 /** The memory budgets that all shards of one process share, across their incarnations. */
 public final class ProcessBudgets {
-  final SharedMemoryBudget replayBuffers =
-      new SharedMemoryBudget(ReplayBudget.PROCESS_BUFFER_BYTES);
-  final SharedMemoryBudget largeReplayEntries =
-      new SharedMemoryBudget(LargeEntryReservation.PROCESS_CAPACITY_BYTES);
+  final WeightedSemaphore replayBuffers =
+      new WeightedSemaphore("replay buffers", ReplayBudget.PROCESS_BUFFER_BYTES);
+  final WeightedSemaphore largeReplayEntries =
+      new WeightedSemaphore("large log entries", LargeEntryReservation.PROCESS_CAPACITY_BYTES);
   public final LargeRowMemory largeRows = new LargeRowMemory();
 }

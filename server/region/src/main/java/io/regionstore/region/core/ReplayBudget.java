@@ -2,7 +2,7 @@ package io.regionstore.region.core;
 
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
-import io.regionstore.storage.MemoryBudget;
+import io.regionstore.runtime.WeightedSemaphore;
 import io.regionstore.storage.StorageEngine;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,8 +22,8 @@ public final class ReplayBudget {
   /** The buffers of all shards of a process. Up to four shards never wait for each other's. */
   static final long PROCESS_BUFFER_BYTES = 4 * MAX_CONCURRENT_REPLAYS * BUFFER_BYTES_PER_REPLAY;
 
-  private final MemoryBudget bufferBudget =
-      new MemoryBudget(MAX_CONCURRENT_REPLAYS * BUFFER_BYTES_PER_REPLAY);
+  private final WeightedSemaphore bufferBudget =
+      new WeightedSemaphore("replay buffers", MAX_CONCURRENT_REPLAYS * BUFFER_BYTES_PER_REPLAY);
   private final AtomicInteger runningCount = new AtomicInteger();
   private final ProcessBudgets processBudgets;
   private final EventLoop loop;

@@ -1,26 +1,29 @@
-package io.regionstore.storage;
+package io.regionstore.runtime;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-class SharedMemoryBudgetTest {
-  private final SharedMemoryBudget budget = new SharedMemoryBudget(100);
+class WeightedSemaphoreTest {
+  private final WeightedSemaphore semaphore = new WeightedSemaphore("tests", 100);
   private final Queue<Runnable> loop = new ArrayDeque<>();
 
   private final class Task {
     final CompletableFuture<Void> end = new CompletableFuture<>();
     final CompletableFuture<Void> result;
-    SharedMemoryBudget.@Nullable Reservation reservation;
+    WeightedSemaphore.@Nullable Reservation reservation;
 
     Task(long sizeBytes) {
       result =
-          budget.runTask(
+          semaphore.runTask(
               loop::add,
               sizeBytes,
               admitted -> {
@@ -82,10 +85,10 @@ class SharedMemoryBudgetTest {
   @Test
   void releasesTheBytesOfATaskThatThrows() {
     CompletableFuture<Void> result =
-        budget.runTask(
+        semaphore.runTask(
             loop::add,
             100,
-            _ -> {
+            reservation -> {
               throw new IllegalStateException("injected");
             });
 
@@ -108,5 +111,41 @@ class SharedMemoryBudgetTest {
     assertThat(waiter.hasStarted()).isTrue();
     waiter.finishAndRunLoop();
     assertThat(first.tryGrowTo(90)).isFalse();
+  }
+
+  @Test
+  void alternatesBetweenTheWaitersOfTwoOwners() {
+    var holder = new Task(100);
+    var grantedOwners = new ArrayList<String>();
+    for (String owner : List.of("busy", "busy", "busy", "idle")) {
+      semaphore
+          .createReservation(owner)
+          .acquireBytes(40, loop::add, () -> grantedOwners.add(owner));
+    }
+    assertThat(semaphore.getWaitingBytes()).isEqualTo(160);
+
+    holder.finishAndRunLoop();
+
+    assertThat(grantedOwners).containsExactly("busy", "idle");
+    assertThat(semaphore.getWaitingBytes()).isEqualTo(80);
+  }
+
+  @Test
+  void skipsTheCallbackOfAReservationThatIsReleasedBeforeOrAfterItsGrant() {
+    var holder = new Task(100);
+    var callCount = new AtomicInteger();
+    WeightedSemaphore.Reservation waiting = semaphore.createReservation();
+    WeightedSemaphore.Reservation granted = semaphore.createReservation();
+    waiting.acquireBytes(100, loop::add, callCount::incrementAndGet);
+    granted.acquireBytes(100, loop::add, callCount::incrementAndGet);
+
+    waiting.releaseBytes();
+    holder.end.complete(null);
+    granted.releaseBytes();
+    runLoop();
+
+    assertThat(callCount).hasValue(0);
+    assertThat(semaphore.getUsedBytes()).isZero();
+    assertThat(semaphore.getWaitingBytes()).isZero();
   }
 }
