@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +52,26 @@ public final class ServerRecovery {
   /** How long the opening of one batch may delay the next takeover from the same server. */
   private static final Duration BATCH_OPEN_TIMEOUT = Duration.ofSeconds(5);
 
+  /** A fence in progress. */
+  private record Fence(long startNanos, @Nullable String lastFailure) {}
+
+  /** What the earlier takeovers from one dead server were, which decides the next one's regions. */
+  private enum TakeoverPhase {
+    /** No takeover had only priority regions. */
+    INITIAL,
+    /** The last takeover had only priority regions, so the next one must include others. */
+    AFTER_PRIORITY_BATCH,
+    /** An earlier takeover had only priority regions, and the last one had others too. */
+    AFTER_MIXED_BATCH;
+
+    TakeoverPhase getNextPhase(boolean isPriorityOnly) {
+      if (isPriorityOnly) {
+        return AFTER_PRIORITY_BATCH;
+      }
+      return this == INITIAL ? INITIAL : AFTER_MIXED_BATCH;
+    }
+  }
+
   private final MasterTerm term;
   private final MetadataStore store;
   private final MetadataState state;
@@ -60,10 +81,8 @@ public final class ServerRecovery {
   private final TakeoverScheduler scheduler;
   private final TakeoverPriorities priorities;
   private final Followers followers;
-  private final Map<Long, List<Candidate>> candidatesByServerId = new HashMap<>();
   private final Map<Long, Long> startNanosByServerId = new HashMap<>();
-  private final Map<Long, Long> fenceStartNanosByLogId = new HashMap<>();
-  private final Map<Long, String> fenceFailuresByLogId = new HashMap<>();
+  private final Map<Long, Fence> fencesByLogId = new HashMap<>();
 
   /** Completes when the priority regions of every dead server so far serve, or have timed out. */
   private CompletableFuture<Void> priorityOpenings = Futures.completedVoid();
@@ -138,15 +157,20 @@ public final class ServerRecovery {
                     server.getId(),
                     "the log of %s has been stalled for %d s"
                         .formatted(server.record.getName(), server.getLogStall().toSeconds())));
-    failuresByOwnerId.putAll(fenceFailuresByLogId);
+    fencesByLogId.forEach(
+        (logId, fence) -> {
+          if (fence.lastFailure() != null) {
+            failuresByOwnerId.put(logId, fence.lastFailure());
+          }
+        });
     return failuresByOwnerId;
   }
 
   /** Returns for how long the oldest fence in progress has run, or zero. */
   public Duration getOldestFenceAge() {
     return Duration.ofNanos(
-        fenceStartNanosByLogId.values().stream()
-            .mapToLong(startNanos -> term.getNowNanos() - startNanos)
+        fencesByLogId.values().stream()
+            .mapToLong(fence -> term.getNowNanos() - fence.startNanos())
             .max()
             .orElse(0));
   }
@@ -161,17 +185,10 @@ public final class ServerRecovery {
       term.runInBackground(
           CompletableFuture.allOf(revokeServer(serverId), fenceLog(serverId))
               .thenCompose(_ -> term.bind(candidates))
-              .thenCompose(prepared -> reassignRegions(serverId, prepared))
+              .thenCompose(prepared -> reassignRegions(serverId, prepared, TakeoverPhase.INITIAL))
               .whenComplete((_, _) -> startNanosByServerId.remove(serverId)),
           "recovering serverId=" + serverId);
     }
-  }
-
-  /** Steps 3 to 5. */
-  private CompletableFuture<Void> reassignRegions(long serverId, List<Candidate> candidates) {
-    candidatesByServerId.put(serverId, candidates);
-    return reassignRemainingRegions(serverId, /* hadSplits= */ false, /* wasPriorityOnly= */ false)
-        .whenComplete((_, _) -> candidatesByServerId.remove(serverId));
   }
 
   private CompletableFuture<Void> awaitPriorityOpening(List<RegionRecord> records) {
@@ -187,8 +204,8 @@ public final class ServerRecovery {
    * Steps 3 to 5, for one batch of regions after another. Priority regions get at most every second
    * takeover to themselves, because a batch serves only once all of its claims are committed.
    */
-  private CompletableFuture<Void> reassignRemainingRegions(
-      long serverId, boolean hadSplits, boolean wasPriorityOnly) {
+  private CompletableFuture<Void> reassignRegions(
+      long serverId, List<Candidate> candidates, TakeoverPhase phase) {
     if (state.getOwnedRegions(serverId).isEmpty()) {
       return Futures.completedVoid();
     }
@@ -196,8 +213,11 @@ public final class ServerRecovery {
         .thenCompose(
             newOwnerIds -> {
               boolean isPriorityOnly =
-                  !wasPriorityOnly && priorities.needsPriorityTakeover(serverId, hadSplits);
-              return commitTakeover(serverId, newOwnerIds, isPriorityOnly)
+                  phase != TakeoverPhase.AFTER_PRIORITY_BATCH
+                      && priorities.needsPriorityTakeover(
+                          serverId, /* hadSplits= */ phase != TakeoverPhase.INITIAL);
+              return commitTakeover(
+                      serverId, listAvailableCandidates(candidates), newOwnerIds, isPriorityOnly)
                   .thenCompose(
                       records ->
                           isPriorityOnly
@@ -206,8 +226,8 @@ public final class ServerRecovery {
                   .thenCompose(_ -> priorityOpenings)
                   .thenCompose(
                       _ ->
-                          reassignRemainingRegions(
-                              serverId, hadSplits || isPriorityOnly, isPriorityOnly));
+                          reassignRegions(
+                              serverId, candidates, phase.getNextPhase(isPriorityOnly)));
             });
   }
 
@@ -225,13 +245,12 @@ public final class ServerRecovery {
    * needs may return.
    */
   private CompletableFuture<Void> fenceLog(long logId) {
-    fenceStartNanosByLogId.putIfAbsent(logId, term.getNowNanos());
+    Fence fence = fencesByLogId.computeIfAbsent(logId, _ -> new Fence(term.getNowNanos(), null));
     return term.retryFor(FENCE_WARNING_INTERVAL, () -> logService.fenceLog(logId))
         .thenRun(
             () -> {
               LOGGER.info("fenced logId={}", logId);
-              fenceStartNanosByLogId.remove(logId);
-              fenceFailuresByLogId.remove(logId);
+              fencesByLogId.remove(logId);
               monitor.recordFence(logId);
             })
         .exceptionallyCompose(
@@ -240,10 +259,10 @@ public final class ServerRecovery {
                 return failedFuture(failure);
               }
               LOGGER.warn("cannot fence logId={}: {}", logId, Futures.unwrap(failure).toString());
-              fenceFailuresByLogId.put(
-                  logId,
+              String description =
                   "the fence of logId=%d failed: %s"
-                      .formatted(logId, Futures.unwrap(failure).getMessage()));
+                      .formatted(logId, Futures.unwrap(failure).getMessage());
+              fencesByLogId.put(logId, new Fence(fence.startNanos(), description));
               return Futures.sleep(term.getLoop(), FENCE_RETRY_DELAY)
                   .thenCompose(_ -> fenceLog(logId));
             });
@@ -259,9 +278,8 @@ public final class ServerRecovery {
    * others replay fastest, and the balancer corrects them later.
    */
   private CompletableFuture<List<RegionRecord>> commitTakeover(
-      long serverId, List<Long> newOwnerIds, boolean isPriorityOnly) {
+      long serverId, List<Candidate> candidates, List<Long> newOwnerIds, boolean isPriorityOnly) {
     term.reachFailpoint(Failpoint.TAKEOVER_LOG_FENCED);
-    List<Candidate> candidates = listAvailableCandidates(serverId);
     var records = new ArrayList<RegionRecord>();
     int replayedCount = 0;
     for (RegionRecord record : priorities.selectNextBatch(serverId, isPriorityOnly)) {
@@ -290,12 +308,12 @@ public final class ServerRecovery {
   }
 
   /** A follower may have responded to the preparation before any heartbeat of this term. */
-  private List<Candidate> listAvailableCandidates(long serverId) {
+  private List<Candidate> listAvailableCandidates(List<Candidate> candidates) {
     Set<Long> targetIds =
         Placement.excludeSlowServers(monitor.listTakeoverTargets()).stream()
             .map(ServerSession::getId)
             .collect(Collectors.toSet());
-    return candidatesByServerId.getOrDefault(serverId, List.of()).stream()
+    return candidates.stream()
         .filter(
             candidate -> {
               ServerSession follower = monitor.findSession(candidate.serverId());
