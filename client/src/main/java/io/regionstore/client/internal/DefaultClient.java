@@ -12,6 +12,8 @@ import io.regionstore.client.OperatorClient;
 import io.regionstore.client.RowSetReader;
 import io.regionstore.client.Table;
 import io.regionstore.client.WriteSheddingPolicy;
+import io.regionstore.client.internal.call.AdminCaller;
+import io.regionstore.client.internal.call.MasterCall.Kind;
 import io.regionstore.client.internal.core.BlockingCaller;
 import io.regionstore.client.internal.routing.ClientContext;
 import io.regionstore.client.internal.routing.SharedLocationCache;
@@ -43,6 +45,7 @@ public final class DefaultClient implements GatewayClient, OperatorClient {
 
   private final ClientContext context;
   private final BlockingCaller caller;
+  private final AdminCaller adminCaller;
   private final DefaultAsyncAdmin admin;
   private final Runnable runtimeCloser;
 
@@ -55,7 +58,8 @@ public final class DefaultClient implements GatewayClient, OperatorClient {
       Environment environment, Transport transport, ClientOptions options, Runnable runtimeCloser) {
     this.context = new ClientContext(environment, transport, options);
     this.caller = new BlockingCaller(context.loop);
-    this.admin = new DefaultAsyncAdmin(context);
+    this.adminCaller = new AdminCaller(context);
+    this.admin = new DefaultAsyncAdmin(context, adminCaller);
     this.runtimeCloser = runtimeCloser;
   }
 
@@ -139,18 +143,18 @@ public final class DefaultClient implements GatewayClient, OperatorClient {
 
   @Override
   public <Q, R> R readFromAnyServer(RpcMethod<Q, R> method, Q request) {
-    return caller.awaitRead(() -> admin.callAnyServer(method, request, /* isWrite= */ false));
+    return caller.awaitRead(() -> adminCaller.callAnyServer(method, request, /* isWrite= */ false));
   }
 
   @Override
   public <Q, R> R writeToAnyServer(RpcMethod<Q, R> method, Q request) {
-    return caller.awaitWrite(() -> admin.callAnyServer(method, request, /* isWrite= */ true));
+    return caller.awaitWrite(() -> adminCaller.callAnyServer(method, request, /* isWrite= */ true));
   }
 
   @Override
   public <Q, R> CompletableFuture<R> callMaster(
       RpcMethod<Q, R> method, Q request, boolean isWrite) {
-    return admin.callIdempotentMethod(method, request, isWrite);
+    return adminCaller.submitCall(isWrite ? Kind.WRITE : Kind.READ, method, () -> request);
   }
 
   @Override
@@ -170,6 +174,6 @@ public final class DefaultClient implements GatewayClient, OperatorClient {
 
   private void abortOperations() {
     List.copyOf(context.activeRouters).forEach(TableRouter::abortOperations);
-    admin.abortCalls();
+    adminCaller.abortCalls();
   }
 }

@@ -3,8 +3,9 @@ package io.regionstore.client.internal.backup;
 import io.regionstore.backup.FileTransfers;
 import io.regionstore.backup.JobHost;
 import io.regionstore.backup.TaskObserver;
+import io.regionstore.client.internal.call.AdminCaller;
 import io.regionstore.client.internal.call.MasterCall;
-import io.regionstore.client.internal.call.MasterCaller;
+import io.regionstore.client.internal.call.SnapshotCalls;
 import io.regionstore.client.internal.routing.ClientContext;
 import io.regionstore.protocol.AddRestoreRegionsRequest;
 import io.regionstore.protocol.AdminMethods;
@@ -30,15 +31,12 @@ final class BackupSession implements JobHost {
   private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(10);
 
   private final ClientContext context;
-  private final MasterCaller admin;
+  private final AdminCaller admin;
   private final RemoteClusterFiles files;
   private final FileTransfers transfers;
 
   BackupSession(
-      ClientContext context,
-      MasterCaller admin,
-      RemoteClusterFiles files,
-      FileTransfers transfers) {
+      ClientContext context, AdminCaller admin, RemoteClusterFiles files, FileTransfers transfers) {
     this.context = context;
     this.admin = admin;
     this.files = files;
@@ -72,7 +70,8 @@ final class BackupSession implements JobHost {
 
   @Override
   public CompletableFuture<?> createTable(SnapshotHandle snapshot) {
-    return admin.submitClone(snapshot, snapshot.getTableName(), /* dropsSnapshot= */ true);
+    return new SnapshotCalls(admin)
+        .submitClone(snapshot, snapshot.getTableName(), /* dropsSnapshot= */ true);
   }
 
   @Override

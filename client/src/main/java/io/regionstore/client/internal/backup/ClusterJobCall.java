@@ -3,8 +3,8 @@ package io.regionstore.client.internal.backup;
 import io.regionstore.client.BackupOptions;
 import io.regionstore.client.RequestRefusedException;
 import io.regionstore.client.internal.call.AdminCall;
+import io.regionstore.client.internal.call.AdminCaller;
 import io.regionstore.client.internal.call.MasterCall;
-import io.regionstore.client.internal.call.MasterCaller;
 import io.regionstore.client.internal.core.Failures;
 import io.regionstore.client.internal.routing.ClientContext;
 import io.regionstore.protocol.BackupJobId;
@@ -23,7 +23,7 @@ public final class ClusterJobCall implements AdminCall<BackupJobStatus> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
   private final ClientContext context;
-  private final MasterCaller admin;
+  private final AdminCaller admin;
   private final BackupJobId jobId;
   private final BackupOptions.ProgressListener listener;
   private final CompletableFuture<BackupJobStatus> result = new CompletableFuture<>();
@@ -32,7 +32,7 @@ public final class ClusterJobCall implements AdminCall<BackupJobStatus> {
   /** Waits for an existing job. */
   public ClusterJobCall(
       ClientContext context,
-      MasterCaller admin,
+      AdminCaller admin,
       BackupJobId jobId,
       BackupOptions.ProgressListener listener) {
     this.context = context;
@@ -44,7 +44,7 @@ public final class ClusterJobCall implements AdminCall<BackupJobStatus> {
   /** Starts {@code newJob}, and waits for it. */
   public ClusterJobCall(
       ClientContext context,
-      MasterCaller admin,
+      AdminCaller admin,
       BackupJobSpec newJob,
       BackupOptions.ProgressListener listener) {
     this(context, admin, BackupJobId.newBuilder().setJobId(newJob.getJobId()).build(), listener);

@@ -12,7 +12,7 @@ import io.regionstore.client.BackupOptions;
 import io.regionstore.client.InvalidRequestException;
 import io.regionstore.client.RegionStoreException;
 import io.regionstore.client.internal.call.AdminCall;
-import io.regionstore.client.internal.call.MasterCaller;
+import io.regionstore.client.internal.call.AdminCaller;
 import io.regionstore.client.internal.core.Failures;
 import io.regionstore.client.internal.routing.ClientContext;
 import io.regionstore.protocol.AdminMethods;
@@ -44,7 +44,7 @@ public final class DirectoryJob implements AdminCall<BackupJobResult>, JobState 
 
   public DirectoryJob(
       ClientContext context,
-      MasterCaller admin,
+      AdminCaller admin,
       Path root,
       BackupJobSpec spec,
       BackupOptions.ProgressListener listener) {

@@ -1,0 +1,62 @@
+package io.regionstore.client.internal.call;
+
+import io.regionstore.client.InvalidRequestException;
+import io.regionstore.client.SnapshotInfo;
+import io.regionstore.client.TableDefinition;
+import io.regionstore.client.internal.call.MasterCall.Kind;
+import io.regionstore.protocol.AdminMethods;
+import io.regionstore.protocol.CloneSnapshotRequest;
+import io.regionstore.protocol.ListSnapshotsRequest;
+import io.regionstore.protocol.SnapshotHandle;
+import io.regionstore.runtime.ErrorCode;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** The steps that find and clone snapshots, which several operations share. */
+public record SnapshotCalls(AdminCaller caller) {
+  public CompletableFuture<List<SnapshotInfo>> fetchSnapshots(ListSnapshotsRequest request) {
+    return caller
+        .submitCall(Kind.READ, AdminMethods.LIST_SNAPSHOTS, () -> request)
+        .thenApply(
+            list -> list.getSnapshotsList().stream().map(AdminMessages::decodeSnapshot).toList());
+  }
+
+  public CompletableFuture<SnapshotHandle> findSnapshot(String snapshotName) {
+    return findNewestSnapshot(
+        ListSnapshotsRequest.newBuilder().setSnapshotName(snapshotName).build(),
+        snapshot -> snapshot.name().equals(snapshotName),
+        "snapshot '" + snapshotName + "' does not exist");
+  }
+
+  public CompletableFuture<SnapshotHandle> findNewestSnapshot(
+      ListSnapshotsRequest request, Predicate<SnapshotInfo> filter, String notFoundMessage) {
+    return fetchSnapshots(request)
+        .thenApply(
+            snapshots ->
+                snapshots.stream()
+                    .filter(filter)
+                    .max(Comparator.comparingLong(SnapshotInfo::id))
+                    .map(AdminMessages::encodeHandle)
+                    .orElseThrow(
+                        () ->
+                            new InvalidRequestException(
+                                ErrorCode.NOT_FOUND, notFoundMessage, null)));
+  }
+
+  public CompletableFuture<TableDefinition> submitClone(
+      SnapshotHandle handle, String newTableName, boolean dropsSnapshot) {
+    var request =
+        CloneSnapshotRequest.newBuilder()
+            .setSnapshot(handle)
+            .setNewTableName(newTableName)
+            .setDropsSnapshot(dropsSnapshot);
+    return caller
+        .submitCall(
+            Kind.LONG_WRITE,
+            AdminMethods.CLONE_SNAPSHOT,
+            () -> request.setRequestId(caller.createRequestId()).build())
+        .thenApply(AdminMessages::decodeTable);
+  }
+}
