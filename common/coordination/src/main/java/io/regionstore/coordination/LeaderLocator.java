@@ -3,9 +3,9 @@ package io.regionstore.coordination;
 import io.regionstore.coordination.StoreMessages.FindLeaderResponse;
 import io.regionstore.coordination.StoreMessages.StoreRequest;
 import io.regionstore.rpc.Address;
-import io.regionstore.rpc.ServerProtocol;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.ErrorReason;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
@@ -173,7 +173,7 @@ final class LeaderLocator {
           String error = LeaderRoute.describeFailure(member, failure);
           currentSearch.pendingMembers.remove(member);
           currentSearch.errorsByMember.put(member, error);
-          if (!isOldMemberLogged && ServerProtocol.isOldCalleeFailure(failure)) {
+          if (!isOldMemberLogged && StoreException.hasReason(failure, ErrorReason.OLD_CALLEE)) {
             isOldMemberLogged = true;
             LOGGER.error("Cannot use {}", error);
           }

@@ -7,7 +7,6 @@ import io.regionstore.coordination.StoreMessages.StoreRequest;
 import io.regionstore.coordination.StoreMessages.StoreResponse;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.RpcMethod;
-import io.regionstore.rpc.ServerProtocol;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
@@ -146,10 +145,7 @@ final class LeaderRoute {
     return switch (StoreException.getCode(failure)) {
       case UNAVAILABLE, CONNECTION_REFUSED, UNAUTHENTICATED, PERMISSION_DENIED ->
           ErrorCode.UNAVAILABLE;
-      case INVALID_ARGUMENT ->
-          ServerProtocol.isOldCalleeFailure(failure)
-              ? ErrorCode.UNAVAILABLE
-              : ErrorCode.INVALID_ARGUMENT;
+      case INVALID_ARGUMENT -> ErrorCode.INVALID_ARGUMENT;
       default -> ErrorCode.OUTCOME_UNKNOWN;
     };
   }

@@ -17,9 +17,6 @@ public final class BackupMethods {
   /** The tasks that a region server runs at a time, for all jobs. Each buffers up to 12 MiB. */
   public static final int MAX_TASKS_PER_SERVER = 4;
 
-  /** Ends the message with which a server at its limit rejects {@link #CREATE_RESTORE_FILE}. */
-  public static final String UPLOAD_LIMIT_MESSAGE = " files of restores are open";
-
   // The active master serves these. Each is safe to repeat.
   public static final RpcMethod<BeginBackupRequest, BeginBackupResponse> BEGIN_BACKUP =
       AdminMethods.defineMethod(

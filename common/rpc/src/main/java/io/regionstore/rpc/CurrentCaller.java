@@ -4,7 +4,7 @@ import io.netty.util.NetUtil;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.regionstore.runtime.ArrayScope;
 import io.regionstore.runtime.ErrorCode;
-import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.ErrorReason;
 import io.regionstore.runtime.StoreException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -32,10 +32,6 @@ public record CurrentCaller(
     ArrayScope arrays) {
   public static final long NO_TIMEOUT = Long.MAX_VALUE;
 
-  /** Part of the protocol: it distinguishes an expired request from an unavailable server. */
-  private static final String EXPIRY_MESSAGE =
-      "the request's timeout passed before the server could start it";
-
   private static final CurrentCaller NONE =
       new CurrentCaller(
           "", CallerIdentity.SELF, CallOptions.NO_CLUSTER_ID, 0, NO_TIMEOUT, ArrayScope.UNPOOLED);
@@ -57,14 +53,7 @@ public record CurrentCaller(
 
   /** Returns the failure of a request that is not started because it {@link #isExpired}. */
   public static StoreException createExpiryError() {
-    return new RpcException(ErrorCode.UNAVAILABLE, EXPIRY_MESSAGE);
-  }
-
-  /** Returns whether {@code failure} is a peer's {@link #createExpiryError}. */
-  public static boolean isExpiryError(Throwable failure) {
-    return Futures.unwrap(failure) instanceof StoreException exception
-        && exception.getCode() == ErrorCode.UNAVAILABLE
-        && String.valueOf(exception.getMessage()).endsWith(EXPIRY_MESSAGE);
+    return new RpcException(ErrorCode.UNAVAILABLE, ErrorReason.REQUEST_EXPIRED.encodeMessage(""));
   }
 
   /** Returns whether the peer has stopped waiting at the monotonic time {@code nowNanos}. */

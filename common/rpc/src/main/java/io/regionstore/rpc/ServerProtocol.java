@@ -1,6 +1,6 @@
 package io.regionstore.rpc;
 
-import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.ErrorReason;
 
 /**
  * The version of the calls among servers. They have connections of their own, whose preamble has
@@ -8,15 +8,13 @@ import io.regionstore.runtime.Futures;
  * without it. Later releases keep the version, and put new calls behind a feature level. The calls
  * of clients keep {@link WireFormat#VERSION}.
  */
-public final class ServerProtocol {
+final class ServerProtocol {
   static final int VERSION = 3;
 
-  private static final String MISMATCH_SUFFIX =
-      " runs release 0.3.0 or earlier, whose servers cannot share a cluster with later ones: stop"
-          + " every server, install one release on all machines, and start every server";
-
-  static final String OLD_CALLER_MESSAGE = "the calling server" + MISMATCH_SUFFIX;
-  static final String OLD_CALLEE_MESSAGE = "the called server" + MISMATCH_SUFFIX;
+  static final String OLD_CALLER_MESSAGE =
+      ErrorReason.OLD_CALLEE.encodeMessage("the calling server");
+  static final String OLD_CALLEE_MESSAGE =
+      ErrorReason.OLD_CALLEE.encodeMessage("the called server");
 
   /** The start of the error with which releases up to 0.3.0 respond to {@link #VERSION}. */
   static final String PREAMBLE_REJECTION = "unsupported protocol version 3, expected 1";
@@ -25,11 +23,6 @@ public final class ServerProtocol {
   private static final int MAX_METHOD_ID = 499;
 
   private ServerProtocol() {}
-
-  /** Returns whether a call failed because the called server runs release 0.3.0 or earlier. */
-  public static boolean isOldCalleeFailure(Throwable failure) {
-    return String.valueOf(Futures.unwrap(failure).getMessage()).endsWith(OLD_CALLEE_MESSAGE);
-  }
 
   static boolean isServerMethod(int methodId) {
     return methodId >= MIN_METHOD_ID && methodId <= MAX_METHOD_ID;

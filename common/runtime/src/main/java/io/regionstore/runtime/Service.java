@@ -43,6 +43,11 @@ public interface Service {
     return false;
   }
 
+  /** Returns whether the unready reason is that the coordinators are older than a file server. */
+  default boolean isHaltedByRollback() {
+    return false;
+  }
+
   /** Reports the role's own metrics. */
   default void reportMetrics(MetricSink sink) {}
 }

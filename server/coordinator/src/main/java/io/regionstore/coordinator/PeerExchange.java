@@ -4,10 +4,10 @@ import io.regionstore.coordination.CoordinatorAdmin;
 import io.regionstore.coordination.CoordinatorMessages.MemberStatus;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.RpcMethod;
-import io.regionstore.rpc.ServerProtocol;
 import io.regionstore.rpc.TrafficClass;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.ErrorReason;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
@@ -230,7 +230,8 @@ final class PeerExchange {
               peer.failure = failure;
               peer.hasOldRelease =
                   failure != null
-                      && (peer.hasOldRelease || ServerProtocol.isOldCalleeFailure(failure));
+                      && (peer.hasOldRelease
+                          || StoreException.hasReason(failure, ErrorReason.OLD_CALLEE));
             });
   }
 

@@ -14,10 +14,10 @@ import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.NettyRuntime;
 import io.regionstore.rpc.OldServerException;
-import io.regionstore.rpc.ServerProtocol;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.ErrorReason;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.PeriodicTasks;
 import io.regionstore.runtime.Service;
@@ -204,7 +204,7 @@ final class ProcessSecurity {
 
   private static boolean isRejection(Throwable failure) {
     return StoreException.getCode(failure) == ErrorCode.UNAUTHENTICATED
-        || ServerProtocol.isOldCalleeFailure(failure);
+        || StoreException.hasReason(failure, ErrorReason.OLD_CALLEE);
   }
 
   private static void warnOfExpiry(Credential credential) {

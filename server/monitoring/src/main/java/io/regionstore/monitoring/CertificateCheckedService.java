@@ -68,6 +68,11 @@ public record CertificateCheckedService(Service delegate, Credential credential)
   }
 
   @Override
+  public boolean isHaltedByRollback() {
+    return !hasInvalidCertificate() && delegate.isHaltedByRollback();
+  }
+
+  @Override
   public void reportMetrics(MetricSink sink) {
     delegate.reportMetrics(sink);
     sink.addGauge(

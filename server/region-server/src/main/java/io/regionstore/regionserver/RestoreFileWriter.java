@@ -7,15 +7,16 @@ import io.regionstore.fileservice.FileService;
 import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.fileservice.FileWriter;
 import io.regionstore.protocol.AppendRestoreFileRequest;
-import io.regionstore.protocol.BackupMethods;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.CreateRestoreFileRequest;
 import io.regionstore.protocol.CreateRestoreFileResponse;
 import io.regionstore.protocol.FileChunks;
 import io.regionstore.protocol.Limits;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.ErrorReason;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -61,8 +62,12 @@ final class RestoreFileWriter implements ClusterFiles.UploadTarget {
     checkArgument(
         request.getSizeBytes() > 0, "sizeBytes=" + request.getSizeBytes() + " is not positive");
     if (uploadsByFileId.size() + pendingCreationCount >= MAX_UPLOAD_COUNT) {
-      return Futures.fail(
-          ErrorCode.UNAVAILABLE, MAX_UPLOAD_COUNT + BackupMethods.UPLOAD_LIMIT_MESSAGE);
+      return CompletableFuture.failedFuture(
+          new StoreException(
+              ErrorCode.UNAVAILABLE,
+              ErrorReason.UPLOAD_LIMIT,
+              ErrorReason.UPLOAD_LIMIT.encodeMessage(String.valueOf(MAX_UPLOAD_COUNT)),
+              null));
     }
     pendingCreationCount++;
     return master

@@ -12,6 +12,7 @@ import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ArrayScope;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.ErrorReason;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
@@ -150,7 +151,8 @@ final class Connection {
 
     void fail(ErrorCode code, String message) {
       if (finish()) {
-        result.completeExceptionally(new StoreException(code, message));
+        result.completeExceptionally(
+            new StoreException(code, ErrorReason.decodeReason(code, message), message, null));
       }
     }
 

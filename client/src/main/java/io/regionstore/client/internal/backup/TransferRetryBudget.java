@@ -2,7 +2,8 @@ package io.regionstore.client.internal.backup;
 
 import io.regionstore.client.internal.core.Failures;
 import io.regionstore.client.internal.routing.ClientContext;
-import io.regionstore.protocol.BackupMethods;
+import io.regionstore.runtime.ErrorReason;
+import io.regionstore.runtime.StoreException;
 
 /**
  * Allows the retries of one transfer until a single outage has lasted for the operation timeout.
@@ -39,7 +40,7 @@ final class TransferRetryBudget {
   boolean allowsRetry(Throwable failure) {
     long previousFailureNanos = lastFailureNanos;
     lastFailureNanos = context.loop.getMonotonicNanos();
-    if (Failures.getMessage(failure).endsWith(BackupMethods.UPLOAD_LIMIT_MESSAGE)) {
+    if (StoreException.hasReason(failure, ErrorReason.UPLOAD_LIMIT)) {
       // Other uploads advance or expire, so the wait for them is no part of an outage.
       firstFailureNanos += lastFailureNanos - previousFailureNanos;
       return !context.isClosed();

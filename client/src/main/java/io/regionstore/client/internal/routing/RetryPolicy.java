@@ -4,9 +4,9 @@ import io.regionstore.client.internal.core.Failures;
 import io.regionstore.client.internal.core.RetryTiming;
 import io.regionstore.protocol.Rejection;
 import io.regionstore.rpc.Address;
-import io.regionstore.rpc.CurrentCaller;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.ErrorMessages;
+import io.regionstore.runtime.ErrorReason;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.Collections;
@@ -69,7 +69,7 @@ public final class RetryPolicy {
   void handleCallFailure(Call<?> call, Throwable failure) {
     ErrorCode code = StoreException.getCode(failure);
     String cause = Failures.getMessage(failure);
-    if (CurrentCaller.isExpiryError(failure)) {
+    if (StoreException.hasReason(failure, ErrorReason.REQUEST_EXPIRED)) {
       router.unreachableServers.recordResponse(call.server);
     } else if (code == ErrorCode.CONNECTION_REFUSED || code == ErrorCode.UNAVAILABLE) {
       router.unreachableServers.recordFailure(call.server, cause);

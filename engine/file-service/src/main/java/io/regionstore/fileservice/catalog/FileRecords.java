@@ -15,7 +15,7 @@ public final class FileRecords {
   public static final int WRITE_QUORUM = 2;
 
   /** The start of every message about a rollback of the coordinators. */
-  public static final String ROLLBACK_MESSAGE_PREFIX =
+  static final String ROLLBACK_MESSAGE_PREFIX =
       "the coordinators are older than the data of file server ";
 
   private FileRecords() {}

@@ -117,6 +117,11 @@ public final class FileServer implements Service {
         : diskMonitor.findFailureReason();
   }
 
+  @Override
+  public boolean isHaltedByRollback() {
+    return registration.findRollbackReason().isPresent();
+  }
+
   /** Makes the status report {@code hasValidCertificate}. May be called from any thread. */
   public void setCertificateCheck(BooleanSupplier hasValidCertificate) {
     this.hasValidCertificate = hasValidCertificate;

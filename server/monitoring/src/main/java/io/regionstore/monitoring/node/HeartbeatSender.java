@@ -81,6 +81,7 @@ final class HeartbeatSender {
             .setIsWarmingUp(service.isWarmingUp())
             .setHasInvalidCertificate(service.hasInvalidCertificate())
             .setHasUnreachableRegions(service.hasUnreachableRegions())
+            .setIsHaltedByRollback(service.isHaltedByRollback())
             .addAllAwaitedNodeNames(service.getAwaitedNodeNames())
             .addAllAwaitedDiskServerNames(service.getAwaitedDiskServerNames());
 

@@ -1,6 +1,5 @@
 package io.regionstore.monitoring.node;
 
-import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.protocol.NodeRecord;
@@ -79,8 +78,8 @@ public final class NodeWaits {
 
   private static List<String> listRollbackReasons(Liveness liveness) {
     return liveness.listHeartbeats(NodeRole.FILE_SERVER).stream()
+        .filter(NodeHeartbeat::getIsHaltedByRollback)
         .map(NodeHeartbeat::getUnreadyReason)
-        .filter(reason -> reason.contains(FileRecords.ROLLBACK_MESSAGE_PREFIX))
         .distinct()
         .sorted()
         .limit(MAX_ROLLBACK_REASON_COUNT)
@@ -152,7 +151,7 @@ public final class NodeWaits {
     if (heartbeat == null) {
       return wait + describeRemedies(node.getName());
     }
-    if (heartbeat.getUnreadyReason().contains(FileRecords.ROLLBACK_MESSAGE_PREFIX)) {
+    if (heartbeat.getIsHaltedByRollback()) {
       return wait + "It runs, but " + heartbeat.getUnreadyReason();
     }
     return wait

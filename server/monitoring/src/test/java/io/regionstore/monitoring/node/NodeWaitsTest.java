@@ -36,7 +36,9 @@ class NodeWaitsTest {
   void advisesNoDeclarationUnderOlderCoordinators() {
     String reason = FileRecords.describeRollback(SERVER_NAME, 1, 2);
 
-    assertThat(describeWait(reason)).contains(reason).doesNotContain("declare-lost");
+    assertThat(describeWait(reason, /* isRollback= */ true))
+        .contains(reason)
+        .doesNotContain("declare-lost");
   }
 
   @Test
@@ -47,6 +49,7 @@ class NodeWaitsTest {
             .setIdentity(
                 NodeIdentity.newBuilder().setName(SERVER_NAME).setRole(NodeRole.FILE_SERVER))
             .setUnreadyReason(reason)
+            .setIsHaltedByRollback(true)
             .build();
     var liveness =
         new Liveness(
@@ -57,17 +60,20 @@ class NodeWaitsTest {
 
   @Test
   void advisesDeclarationForOtherUnreadyReasons() {
-    assertThat(describeWait("its disk has failed"))
+    assertThat(describeWait("its disk has failed", /* isRollback= */ false))
         .contains("Only if its disk is lost", "declare-lost " + SERVER_NAME);
   }
 
-  private static String describeWait(String unreadyReason) {
+  private static String describeWait(String unreadyReason, boolean isRollback) {
     var heartbeatsByName =
         Map.of(
             "master-1",
             NodeHeartbeat.newBuilder().addAwaitedNodeNames(SERVER_NAME).build(),
             SERVER_NAME,
-            NodeHeartbeat.newBuilder().setUnreadyReason(unreadyReason).build());
+            NodeHeartbeat.newBuilder()
+                .setUnreadyReason(unreadyReason)
+                .setIsHaltedByRollback(isRollback)
+                .build());
     var liveness = new Liveness(heartbeatsByName, Map.of(), /* isComplete= */ true, 3, List.of());
     return String.join("\n", NodeWaits.describeWaits(liveness, List.of()));
   }

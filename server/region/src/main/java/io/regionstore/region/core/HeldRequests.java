@@ -40,7 +40,7 @@ public final class HeldRequests {
   /** {@code rejections} cover all keys of the request of {@code trace}. */
   public boolean shouldHold(RequestTrace trace, List<Rejection> rejections) {
     return rejections.size() == 1
-        && Rejections.isOpening(rejections.getFirst())
+        && rejections.getFirst().getIsOpening()
         && loop.getMonotonicNanos() - trace.getStartNanos() < HOLD_TIME.toNanos();
   }
 

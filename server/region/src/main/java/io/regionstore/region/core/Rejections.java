@@ -29,7 +29,7 @@ public final class Rejections {
 
   /** Needs no growing delay, because {@link HeldRequests} paces its retries. */
   public static final Rejection OPENING =
-      OFFLINE.toBuilder().setMessage("the region is opening").build();
+      OFFLINE.toBuilder().setMessage("the region is opening").setIsOpening(true).build();
 
   public static final Rejection RANGE_LOCKED =
       OFFLINE.toBuilder()
@@ -76,10 +76,6 @@ public final class Rejections {
     return OFFLINE.toBuilder()
         .setRetryDelayMicros((int) Math.min(delayMicros, MAX_OFFLINE_DELAY_MICROS))
         .build();
-  }
-
-  public static boolean isOpening(Rejection rejection) {
-    return rejection.getMessage().equals(OPENING.getMessage());
   }
 
   public static Rejection createOverloaded(OverloadCause cause) {

@@ -320,7 +320,7 @@ public final class ReadHandler {
 
   private static boolean isOnlyOpening(GetResponse response) {
     return response.getRejectionsCount() == 1
-        && Rejections.isOpening(response.getRejections(0))
+        && response.getRejections(0).getIsOpening()
         && response.getRejections(0).getRowIndexesCount() == response.getRowsCount();
   }
 
