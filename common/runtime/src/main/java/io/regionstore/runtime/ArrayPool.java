@@ -9,6 +9,10 @@ import java.util.stream.Stream;
  *
  * <p>Each thread keeps up to 2 MiB of arrays for each power of two of the length, and 16 MiB in
  * all. Any thread may release an array. One that is never released is ordinary garbage.
+ *
+ * <p>A write request's array is released once its rows are in the memtable and the log's batch. A
+ * read's arrays belong to its {@link ArrayScope}. The simulation overwrites each array on its
+ * release, so a later use fails. See journal/decisions/buffers.md.
  */
 public final class ArrayPool {
   /** Longer arrays are not pooled. */

@@ -31,7 +31,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -178,9 +177,8 @@ class TransferCommandsTest {
     assertThat(cluster.execute("export deliberate-copy").expectSuccess()).isEqualTo(expectedExport);
   }
 
-  /** The export of a table with a deliberate timestamp has the same bytes. */
+  /** A limit in docs/limits.md: the export of a deliberate timestamp has the same bytes. */
   @Test
-  @Tag("expected-failure")
   void nanosecondsInExportFormHideLaterWrite() throws IOException {
     cluster.execute("table create hidden --family f:max-versions=1:max-age=100d").expectSuccess();
     String content = EXPORT_HEADER + "a,f,q,1799222400000000000,stale\n";

@@ -23,6 +23,10 @@ import java.util.random.RandomGenerator;
  * servers have reported. A file server finds a rollback of the coordinators only at its next disk
  * epoch, and only if it reaches them, but file contents must not come to depend on older
  * coordinators meanwhile.
+ *
+ * <p>A log segment takes its first append only after two servers have synced a new catalog version.
+ * The deletion of a segment, the seal of a store file and a commit to the metadata root wait for
+ * such a sync too, but for at most {@link #STORE_TIMEOUT}. The seal of a segment does not wait.
  */
 record CatalogEpochCheck(Catalog catalog) {
   /** That of an append to a log segment, which is also one sync. */

@@ -17,7 +17,6 @@ import io.regionstore.protocol.RowEntryCursor;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The server's check of timestamps in nanoseconds, which the client of 0.3.0 does not make. */
@@ -46,9 +45,8 @@ class NanosecondTimestampTest {
     assertThat(putWithoutClientCheck(1, Long.MAX_VALUE / 1000 * 1000)).isEmpty();
   }
 
-  /** A program with the client of 0.3.0 sends the same request if it numbers its versions so. */
+  /** A limit in docs/limits.md: a client of 0.3.0 may number its versions in this range. */
   @Test
-  @Tag("expected-failure")
   void nanosecondsWithoutAgeLimitHideLaterWrite() {
     assertThat(putWithoutClientCheck(2, TIMESTAMP_NANOS)).isEmpty();
 
