@@ -6,7 +6,7 @@ CLIENT_CPUS ?=
 # Further options of `regionstore bench fleet` and of `regionstore cluster start`.
 BENCH_ARGS ?=
 CLUSTER_ARGS ?=
-# Options of bench/hbase/run.
+# Options of bench/compare/run.
 COMPARE_ARGS ?=
 
 .PHONY: build jar dist demo test bench compare format docs clean
@@ -32,7 +32,7 @@ bench: build
 		-- --rate $(RATE) --duration $(DURATION) $(BENCH_ARGS)
 
 compare: build
-	@bench/hbase/run $(COMPARE_ARGS)
+	@bench/compare/run $(COMPARE_ARGS)
 
 format:
 	@scripts/maven --quiet spotless:apply
@@ -41,4 +41,4 @@ docs: jar
 	bin/regionstore settings >docs/reference/configuration.md
 
 clean:
-	rm -rf .build target */target */*/target bench/hbase/*/target
+	rm -rf .build target */target */*/target bench/compare/*/target bench/compare/*/*/target

@@ -17,7 +17,7 @@ MAVEN := scripts/maven --quiet
 
 ifdef CI
 CI_JOBS := install-tools test-tarball test-released-client test-alerts
-MODULES += bench/hbase/driver
+MODULES += bench/compare/driver
 MAVEN += --activate-profiles compare
 endif
 

@@ -11,7 +11,7 @@
   <description>Load generators and result checkers that drive any ordered table store.</description>
 
   <properties>
-    <!-- The HBase driver in bench/hbase/ runs these classes on JDK 17. -->
+    <!-- The drivers in bench/compare/ run these classes on JDK 17. -->
     <maven.compiler.release>17</maven.compiler.release>
   </properties>
 

@@ -11,7 +11,7 @@
   <description>The conversion of command-line values, for the commands and the benchmarks.</description>
 
   <properties>
-    <!-- The HBase driver in bench/hbase/ runs these classes on JDK 17. -->
+    <!-- The drivers in bench/compare/ run these classes on JDK 17. -->
     <maven.compiler.release>17</maven.compiler.release>
   </properties>
 

@@ -5,13 +5,15 @@
   <artifactId>regionstore-compare</artifactId>
   <version>0.4.0</version>
   <packaging>pom</packaging>
-  <description>The comparison with HBase. No module of the product depends on it.</description>
+  <description>The comparison with HBase and Cassandra. No module of the product depends on it.</description>
 
   <modules>
     <module>../../common/runtime</module>
     <module>../../tools/option-parsing</module>
     <module>../workload</module>
     <module>driver</module>
-    <module>jars</module>
+    <module>hbase</module>
+    <module>cassandra/server</module>
+    <module>cassandra/client</module>
   </modules>
 </project>

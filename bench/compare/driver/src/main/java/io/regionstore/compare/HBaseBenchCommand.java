@@ -1,10 +1,8 @@
 package io.regionstore.compare;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.regionstore.workload.Benchmark;
 import io.regionstore.workload.FleetBenchmark;
 import io.regionstore.workload.FleetOptions;
-import io.regionstore.workload.Report;
 import io.regionstore.workload.StoreDriver;
 import io.regionstore.workload.WorkloadBenchmark;
 import io.regionstore.workload.WorkloadOptions;
@@ -41,9 +39,7 @@ public final class HBaseBenchCommand {
       HBaseTuning tuning, Function<StoreDriver, Benchmark> benchmarkFactory)
       throws IOException, InterruptedException {
     try (HBaseDriver driver = new HBaseDriver(tuning)) {
-      Report report = benchmarkFactory.apply(driver).run();
-      System.out.println(new ObjectMapper().writeValueAsString(report.getFields()));
-      return report.getViolationCount() == 0 ? 0 : 1;
+      return JsonReports.printReport(benchmarkFactory.apply(driver).run());
     }
   }
 }

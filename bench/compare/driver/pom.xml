@@ -7,8 +7,8 @@
     <version>0.4.0</version>
     <relativePath>../../../pom.xml</relativePath>
   </parent>
-  <artifactId>regionstore-hbase-driver</artifactId>
-  <description>Runs the workloads on HBase, and tabulates the results of a comparison.</description>
+  <artifactId>regionstore-compare-driver</artifactId>
+  <description>Runs the workloads on HBase and Cassandra, and tabulates the results of a comparison.</description>
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
@@ -20,11 +20,17 @@
       <artifactId>regionstore-workload</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <!-- At run time, both come from hbase-jars. -->
+    <!-- At run time, these come from ../hbase or ../cassandra/client. -->
     <dependency>
       <groupId>org.apache.hbase</groupId>
       <artifactId>hbase-client</artifactId>
       <version>2.6.4-hadoop3</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.cassandra</groupId>
+      <artifactId>java-driver-core</artifactId>
+      <version>4.19.4</version>
       <scope>provided</scope>
     </dependency>
     <dependency>

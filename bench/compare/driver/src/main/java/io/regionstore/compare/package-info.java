@@ -1,0 +1,5 @@
+/** Runs the benchmark workloads on HBase and Cassandra, and tabulates the results of a comparison. */
+@NullMarked
+package io.regionstore.compare;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Runs the benchmark workloads on HBase, and tabulates the results of a comparison. */
-@NullMarked
-package io.regionstore.compare;
-
-import org.jspecify.annotations.NullMarked;
