@@ -7,6 +7,7 @@ import io.regionstore.client.RegionStoreClient;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -33,6 +34,13 @@ public final class RegionStoreSinkTask extends SinkTask {
   private record Session(
       RegionStoreClient client, RecordMapper mapper, WriteBuffer buffer, long maxBufferBytes) {}
 
+  /**
+   * The partitions between {@link #close} and {@link #open}. Connect passes them to {@link
+   * #preCommit} when the task stops, and commits the result if a pause or stop of the task has
+   * interrupted their revocation. The buffer no longer tracks their unacknowledged rows.
+   */
+  private final Set<TopicPartition> closedPartitions = new HashSet<>();
+
   private @Nullable Session session;
   private boolean isPaused;
 
@@ -57,6 +65,7 @@ public final class RegionStoreSinkTask extends SinkTask {
    */
   @Override
   public void open(Collection<TopicPartition> partitions) {
+    partitions.forEach(closedPartitions::remove);
     if (!isPaused) {
       context.resume(partitions.toArray(TopicPartition[]::new));
     }
@@ -100,6 +109,7 @@ public final class RegionStoreSinkTask extends SinkTask {
     buffer.awaitAcknowledgements(0, COMMIT_TIMEOUT);
     Map<TopicPartition, Long> pendingOffsets = buffer.findPendingOffsets();
     var offsets = new HashMap<>(deliveredOffsets);
+    offsets.keySet().removeAll(closedPartitions);
     offsets.replaceAll(
         (partition, delivered) ->
             new OffsetAndMetadata(
@@ -110,6 +120,7 @@ public final class RegionStoreSinkTask extends SinkTask {
 
   @Override
   public void close(Collection<TopicPartition> partitions) {
+    closedPartitions.addAll(partitions);
     requireNonNull(session).buffer.revokePartitions(Set.copyOf(partitions));
   }
 

@@ -149,6 +149,20 @@ class SinkTaskTest {
     assertThat(getCommittableOffset(2)).isEqualTo(1);
   }
 
+  @Test
+  void commitsNoOffsetOfRevokedPartitionUntilItIsReassigned() {
+    properties.put(SinkConfig.TABLE, "missing");
+    startTask();
+    assertTaskFails(
+        List.of(createRecord(PARTITION, 7, "van-1", TIME_MILLIS, 1)), "cannot write to the table");
+
+    task.close(assignedPartitions);
+    assertThat(task.preCommit(Map.of(PARTITION, new OffsetAndMetadata(8)))).isEmpty();
+
+    task.open(assignedPartitions);
+    assertThat(getCommittableOffset(7)).isEqualTo(7);
+  }
+
   @ParameterizedTest
   @CsvSource({"regionstore.table", "regionstore.family"})
   void failsWithoutCommitIfTableOrFamilyIsMissing(String property) {
