@@ -94,11 +94,16 @@ final class DataService extends BigtableGrpc.BigtableImplBase {
       ExecuteQueryRequest request, StreamObserver<ExecuteQueryResponse> observer) {
     new ExecuteQueryCall(readResources, (ServerCallStreamObserver<ExecuteQueryResponse>) observer)
         .start(
-            Futures.invoke(
-                    () -> compileQuery(request.getInstanceName(), request.getPreparedQuery()))
+            Futures.invoke(() -> compileQuery(request.getInstanceName(), getPreparedQuery(request)))
                 .thenApplyAsync(
                     plan -> new SqlResultReader(plan, getTableByName(plan.tableName()), request),
                     Context.current().fixedContextExecutor(Runnable::run)));
+  }
+
+  @SuppressWarnings("deprecation") // Earlier releases of Google's clients set the field query.
+  private static ByteString getPreparedQuery(ExecuteQueryRequest request) {
+    Statuses.checkSupported(request.getQuery().isEmpty(), "ExecuteQuery without PrepareQuery");
+    return request.getPreparedQuery();
   }
 
   private CompletableFuture<SqlPlan> compileQuery(String instanceName, ByteString query) {
