@@ -1,5 +1,5 @@
 # Alert rules for one cluster, whose processes are scraped by the job "regionstore".
-# docs/guides/operations.md says what to do about each.
+# docs/guides/monitoring.md says what to do about each.
 groups:
   - name: regionstore
     rules:

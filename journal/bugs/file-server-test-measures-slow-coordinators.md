@@ -19,7 +19,7 @@ After that fix, 12 of 150 seeds still failed, and **as many failed with the faul
 | 0.2 ms | 71 | 14 / 40 | 14 / 38 |
 | 2 ms, and up to 40 ms for one message in 50 | 79 | 76 / 124 | 81 / 124 |
 
-A flush calls the coordinators for each file. Nine of the twelve operations wrote a key of the range deletes, which wait for a flush, as [the manual says](../../docs/guides/operations.md#deleting-a-key-range).
+A flush calls the coordinators for each file. Nine of the twelve operations wrote a key of the range deletes, which wait for a flush, as [the manual says](../../docs/guides/data-model.md#deletes).
 Two waited for a move's offline flush, before the file server had failed. The last, a put in seed 34, overlapped two flushes of its server, and its wait was not traced further.
 
 **Replacement.** The test keeps its limit, seeds and workload, and now fixes the coordinators' latency at 0.2 ms, as it already fixed the network's.

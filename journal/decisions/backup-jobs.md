@@ -27,7 +27,7 @@ So a paused pruning cannot delete what a later backup uses.
 
 ## Rates
 
-The [manual](../../docs/guides/backups.md#rates) has the table. The machine's load average was 44 to 147 on 32 vCPUs. Times are from the master's log.
+The [manual](../measurements/interface-throughput.md#backups) has the table. The machine's load average was 44 to 147 on 32 vCPUs. Times are from the master's log.
 By the medians, 8 servers reach 86% of linear for a backup and 93% for a restore. With the command's start-up, that is 80% and 84%.
 The slowest backup of each size was the first, in which the servers loaded the SDK. Without a limit, such first runs took 33 s for a backup and 23 s for a restore, and are not in the table.
 

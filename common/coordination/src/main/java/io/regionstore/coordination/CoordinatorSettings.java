@@ -11,24 +11,28 @@ public final class CoordinatorSettings {
       new Setting<>(
           "coordinators",
           "",
-          "The client addresses of the 3 or 5 coordinators, as HOST:PORT,... in the same order on"
-              + " every process. Each coordinator also uses the three ports after its own.",
+          "The `server.address` of each of the 3 or 5 coordinators, as `HOST:PORT,...` in the same order on every process.",
           Address::parseList);
 
+  /**
+   * A follower leaves an established leader after a fifth of this without a ping, and at least 200
+   * ms.
+   */
   public static final Setting<Duration> FAILURE_TIMEOUT =
       Setting.ofDuration(
           "coordinator.failure-timeout",
           "1s",
-          "The time without a message after which a leader and a follower disconnect. It must exceed the"
-              + " slowest fsync. A follower leaves an established leader after a fifth of it without a ping, but no less than 200 ms.");
+          "The time without a message after which a leader and a follower disconnect. It must exceed the slowest fsync.");
 
+  /**
+   * A coordinator also leaves its quorum if a disk write exceeds both this and twice the failure
+   * timeout.
+   */
   public static final Setting<Duration> JOIN_TIMEOUT =
       Setting.ofDuration(
           "coordinator.join-timeout",
           "10s",
-          "The time that a follower has to connect to a new leader and copy its data, to which"
-              + " the leader adds 20 s per million records. A coordinator"
-              + " leaves its quorum if a disk write exceeds both this and twice the failure timeout.");
+          "The time that a follower has to connect to a new leader and copy its data, plus 20 s per million records.");
 
   public static final List<Setting<?>> ALL = List.of(COORDINATORS, FAILURE_TIMEOUT, JOIN_TIMEOUT);
 

@@ -14,9 +14,7 @@ public final class WallClockService {
       Setting.ofText(
           "server.host-id",
           "",
-          "Identifies this machine in the vote on cluster time. Empty means the host of"
-              + " server.address. Set it if one machine's processes have different hosts in their"
-              + " addresses, as containers do.");
+          "Identifies this machine in the vote on cluster time. If empty, it is the host of `server.address`.");
 
   public static final RpcMethod<Empty, WallClockReading> READ_WALL_CLOCK =
       RpcMethod.ofProtobuf(

@@ -14,20 +14,20 @@ public final class SecuritySettings {
           "The directory of the server credential that `regionstore security` has issued for this"
               + " host. `security.mode=tls` requires it. A relative path starts at the directory of"
               + " the configuration file.");
+
+  /** Each read costs the coordinators one transaction. */
   public static final Setting<Duration> RIGHTS_REFRESH_INTERVAL =
       new Setting<>(
           "security.rights-refresh-interval",
           "1s",
-          "How often each process reads the clients' rights from the coordinators. `security grant` and `revoke` do not wait for that. It bounds the delay of a change whose command"
-              + " has failed with an unknown outcome. Each read costs the coordinators one transaction.",
+          "How often each process reads the clients' rights. It delays only a change whose command has failed with an unknown outcome.",
           Units::parsePositiveDuration);
 
   public static final Setting<String> REPLICATION_CREDENTIAL =
       Setting.ofPath(
           "security.replication-credential",
           "",
-          "The absolute path of a client credential that the source cluster of this cluster's replicas has issued, with the read right on their tables."
-              + " Masters and region servers use it. If it is empty, they connect to the source without TLS.");
+          "The absolute path of the client credential with which this cluster's replicas read from their source. If empty, they connect without TLS.");
 
   public static final List<Setting<?>> ALL =
       List.of(CREDENTIAL, REPLICATION_CREDENTIAL, RIGHTS_REFRESH_INTERVAL);

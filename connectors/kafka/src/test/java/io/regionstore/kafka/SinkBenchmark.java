@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Measures how fast four tasks drain a filled topic, from the connector's creation to its last
- * offset commit, and audits the rows. docs/guides/kafka.md has the command.
+ * offset commit, and audits the rows. journal/measurements/interface-throughput.md has the command.
  */
 class SinkBenchmark {
   private static final String NAME = "readings";

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Alternates between Spark and the Java client, each with one thread per CPU, on rows of 10 cells
- * of 40 bytes. Run 0 is the warm-up. docs/guides/spark.md has the command.
+ * of 40 bytes. Run 0 is the warm-up. journal/measurements/interface-throughput.md has the command.
  */
 class DataSourceBenchmark extends SparkFixture {
   private static final String TABLE_NAME = "readings";

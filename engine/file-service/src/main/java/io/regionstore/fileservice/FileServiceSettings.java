@@ -23,19 +23,20 @@ public final class FileServiceSettings {
       Setting.ofSize(
           "file-server.reserved-space",
           "512MiB",
-          "A file server rejects store files when less disk space than this is free, and log"
-              + " segments below a quarter of it. Below four times as much, undo snapshots may be dropped.");
+          "The free disk space below which a file server [rejects store files](../internals/file-service.md#a-full-disk). Below four times as much, undo snapshots may be dropped.");
+
+  /** A deleted store file is kept for 20 s. */
   public static final Setting<Long> RECYCLED_SPACE =
       Setting.ofSize(
           "file-server.recycled-space",
           "1GiB",
-          "The most disk space in free journal files that a file server keeps for reuse. It keeps up to twice as much in deleted store files, for 20 s each.");
+          "The most disk space that a file server keeps in free journal files for reuse. Deleted store files may briefly take twice as much.");
+
   public static final Setting<String> JOURNAL_DIRECTORY =
       Setting.ofPath(
           "file-server.journal-directory",
           "",
-          "Where a file server keeps its journal, which holds the log segments. On a device of its own, commits do not wait for flushes and compactions."
-              + " If it is empty, the data directory is used. A relative path starts at the data directory.");
+          "Where a file server keeps its [journal](../internals/file-service.md#the-journal), relative to the data directory. On a device of its own, commits do not wait for flushes and compactions.");
   public static final Setting<Long> JOURNAL_FILE_SIZE =
       new Setting<>(
           "file-server.journal-file-size",
@@ -71,15 +72,14 @@ public final class FileServiceSettings {
 
   /**
    * Off because a few busy logs batch their own appends. See
-   * journal/decisions/forwarded-appends.md.
+   * journal/decisions/forwarded-appends.md. {@code cluster start} and {@code deploy/start-host}
+   * enable it for lean servers.
    */
   public static final Setting<Boolean> APPEND_FORWARDING =
       Setting.ofBoolean(
           "file-service.append-forwarding",
           "false",
-          "Sends a log's small appends only to the file server on the writer's host, which batches and forwards them."
-              + " With many lightly loaded servers on a host, that saves CPU time, and adds about 3 ms to a write."
-              + " `cluster start` and `deploy/start-host` enable it for lean servers.");
+          "Whether a log's small appends go through the file server on the writer's host. With many lightly loaded servers on a host, that saves CPU time and adds about 3 ms to a write.");
 
   public static final Setting<Duration> REPAIR_DELAY =
       Setting.ofDuration(
@@ -87,11 +87,15 @@ public final class FileServiceSettings {
           "15s",
           "How long a file server may be unreachable before its replicas are copied elsewhere.");
 
+  /**
+   * A round also moves replicas into copysets. A file moves only after it has existed for one
+   * interval.
+   */
   public static final Setting<Optional<Duration>> REBALANCE_INTERVAL =
       new Setting<>(
           "file-service.rebalance-interval",
           "10m",
-          "The length of a round in which the master moves replicas to emptier disks and into copysets: at least 1s, or `off`. A file moves only after it has existed that long.",
+          "How often the master moves replicas to emptier disks: at least `1s`, or `off`.",
           FileServiceSettings::parseRebalanceInterval);
 
   public static final Setting<Optional<Duration>> ERASURE_CODING_AGE =

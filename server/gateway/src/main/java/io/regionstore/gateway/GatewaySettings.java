@@ -22,27 +22,29 @@ public final class GatewaySettings {
           "How long the gateway retries a write or one page of a read, unless the caller's deadline"
               + " is earlier. At most `2m`.");
 
+  /** Each shard has an equal part. */
   public static final Setting<Integer> MAX_READ_PAGES =
       Setting.ofCount(
           "gateway.max-read-pages",
           "1024",
-          "The pages of rows that all `ReadRows` calls may read or buffer at a time. A call needs at"
-              + " least one until it ends, also while its caller does not read. Further calls wait. Each shard has an equal part.");
+          "The pages of rows that all `ReadRows` calls may hold at a time. Each open call needs at least one, and further calls wait.");
 
+  /**
+   * A ping follows at least 10 s of idle time, and the connection is closed if its response takes
+   * as long again. The unread call fails with {@code UNAVAILABLE}.
+   */
   public static final Setting<Duration> CLIENT_TIMEOUT =
       Setting.ofDuration(
           "gateway.client-timeout",
           "30s",
-          "A connection that is idle for this long, and at least 10 s, is pinged, and is closed if the response takes as"
-              + " long again. A `ReadRows` call whose caller reads nothing for this long fails with"
-              + " `UNAVAILABLE` if other reads wait for memory.");
+          "How long a connection may be idle before it is pinged, and how long a `ReadRows` caller may read nothing while other reads wait for memory.");
 
   /** Bounds the memory of the shards' clients, and their connections to each region server. */
   public static final Setting<Integer> MAX_SHARD_COUNT =
       Setting.ofCount(
           "gateway.max-shard-count",
           "8",
-          "A gateway has one shard for every two CPUs, up to this count. Each has an event loop and a client, and serves a part of the connections.");
+          "A gateway has one event loop for every two CPUs, up to this count.");
 
   public static final List<Setting<?>> ALL =
       List.of(SEEDS, OPERATION_TIMEOUT, MAX_READ_PAGES, CLIENT_TIMEOUT, MAX_SHARD_COUNT);

@@ -22,13 +22,17 @@ public final class ServerSettings {
           "Where other processes and clients reach the process, and by default where it listens. A"
               + " coordinator also uses the next three ports. The port after these serves HTTP.",
           Address::parse);
+
+  /**
+   * A gateway with TLS on a loopback address defaults to ADDRESS@HOSTNAME, unless all of its
+   * coordinators are on loopback addresses too.
+   */
   public static final Setting<String> NAME =
       Setting.ofText(
           "server.name",
           "",
-          "The name by which commands refer to the process. It must be unique in the cluster. If"
-              + " empty, it is the address, and `ADDRESS@HOSTNAME` for a gateway with TLS on a loopback"
-              + " address whose coordinators are not all on one. A file server's name must not contain `/`.");
+          "The process's unique name in the cluster. If empty, it is the address. A file server's name must not contain `/`.");
+
   public static final Setting<String> DATA_DIRECTORY =
       Setting.ofPath(
           "server.data-directory",
@@ -42,27 +46,38 @@ public final class ServerSettings {
           "server.disk-threads",
           Integer.toString(FileServer.DISK_THREAD_COUNT),
           "The threads for blocking disk calls.");
+
+  /**
+   * Lowers the write p99 on busy CPUs. It is off because other programs must keep off that CPU,
+   * which only the process's background threads share. {@code cluster start --cpus} sets it. See
+   * journal/decisions/peak-rate.md.
+   */
   public static final Setting<OptionalInt> EVENT_LOOP_CPU =
       new Setting<>(
           "server.event-loop-cpu",
           "",
-          "On Linux, a CPU that the first shard's event loop shares only with the process's background threads. On a machine with busy CPUs, that lowers a region server's write p99 (journal/decisions/peak-rate.md). It is off by default, because other programs must keep off that CPU. `cluster start --cpus` sets it.",
+          "A CPU to which the first shard's event loop is pinned. If other programs keep off it, that lowers a region server's write p99 on a busy machine.",
           text ->
               text.isEmpty()
                   ? OptionalInt.empty()
                   : OptionalInt.of(Integer.parseUnsignedInt(text)));
+
+  /** The warm-up takes about 2 s of CPU time. */
   public static final Setting<Boolean> WARMUP_ENABLED =
       Setting.ofBoolean(
           "server.warmup-enabled",
           "true",
-          "Whether a master or region server runs its failover code on generated data after its"
-              + " start. That takes about 2 s of CPU time, and shortens its first failover.");
+          "Whether a master or region server runs its failover code on generated data after its start, which shortens its first failover.");
+
+  /**
+   * This takes up to 15 s of CPU time at a low priority, and ends once the server has real load.
+   */
   public static final Setting<Boolean> REQUEST_WARMUP_ENABLED =
       Setting.ofBoolean(
           "server.request-warmup-enabled",
           "true",
-          "Whether a region server's warm-up also runs writes and reads, so that its first ones are"
-              + " fast. That takes up to 15 s of CPU time at a low priority, and ends once the server has real load.");
+          "Whether a region server's warm-up also runs writes and reads, so that its first ones are fast.");
+
   public static final Setting<Duration> STOP_TIMEOUT =
       Setting.ofDuration(
           "server.stop-timeout",

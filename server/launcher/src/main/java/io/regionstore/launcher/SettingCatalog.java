@@ -53,8 +53,8 @@ public final class SettingCatalog {
       """
       # Configuration
 
-      `make docs` generates this page from the definitions in the code, and `regionstore settings`
-      prints it.
+      Most clusters need only the settings in the [deployment guide](../guides/deployment.md#configure).
+      `make docs` generates this page from the code, and `regionstore settings` prints it.
 
       `regionstore server ROLE --config FILE` reads a UTF-8 properties file of `KEY=VALUE` lines.
       `regionstore cluster start --set KEY=VALUE` sets a key for every process of a local cluster. A
@@ -74,9 +74,8 @@ public final class SettingCatalog {
       ```
 
       The coordinators store these values. They take precedence over the files, also after restarts, until they are reset.
-      A command with an invalid key or value changes nothing, and a size must be from `1MiB` to `1TiB`.
-      It returns once every running process has the change, or names those that lack it after 15 s.
-      Any other setting needs a [rolling restart](../guides/upgrades.md#rolling-restart).
+      The command returns once every running process has the change, and a size must be from `1MiB` to `1TiB`.
+      Any other setting needs a [rolling restart](../guides/operations.md#rolling-restart).
       """;
 
   private SettingCatalog() {}

@@ -73,7 +73,8 @@ class MonitoringTest {
   void exportsEveryMetricThatAlertsAndDocumentationName() throws IOException {
     String documents =
         Files.readString(Path.of("../../deploy/prometheus/alerts.yml"))
-            + Files.readString(Path.of("../../docs/guides/operations.md"));
+            + Files.readString(Path.of("../../docs/guides/monitoring.md"))
+            + Files.readString(Path.of("../../docs/reference/metrics.md"));
     List<String> expectedNames =
         METRIC_NAME
             .matcher(documents)

@@ -19,18 +19,20 @@ public final class MasterSettings {
       definePositiveDuration(
           "master.failure-timeout",
           "1s",
-          "How long a region server or the active master may be silent before it is replaced. An eighth suffices if a second host finds it silent too, and a blocked event loop may take three times as long. It rises after recent pauses, and while many servers are silent together.");
+          "The basis of the time for which a region server or the active master may be silent before it is replaced. An eighth suffices if a second host [confirms the silence](../internals/master.md#failure-detection).");
   public static final Setting<Duration> GARBAGE_DELAY =
       Setting.ofDuration(
           "master.garbage-delay",
           "5s",
           "How long a file or log outlives its last reference, so that reads in progress can finish.");
+
+  /** The time is otherwise 30 s, plus 2 s per 1,000 files. A search also follows each failure. */
   public static final Setting<Duration> SWEEP_INTERVAL =
       definePositiveDuration(
           "master.sweep-interval",
           "10m",
-          "The longest time between searches for files that a dead process never committed. The"
-              + " time is otherwise 30 s, plus 2 s per 1,000 files. A search also follows each failure.");
+          "The longest time between searches for files that a dead process never committed.");
+
   public static final Setting<Boolean> BALANCER_ENABLED =
       Setting.ofBoolean(
           "master.balancer-enabled",
@@ -63,19 +65,23 @@ public final class MasterSettings {
       definePositiveDuration(
           "master.clock-step-delay",
           "24h",
-          "The running time after which a step of cluster time, or a downtime that no host's boot clock proves, counts as confirmed without 'clock confirm'.");
+          "The running time after which an [unconfirmed time](../guides/clocks.md) counts as confirmed.");
 
   public static final Setting<Duration> UNDO_PERIOD =
       definePositiveDuration(
           "master.undo-period",
           "24h",
           "How long the snapshot lasts that precedes a drop of a table or family, or a shorter retention rule.");
+
+  /**
+   * Running backups and restores have a further quarter of it, within which they displace no undo
+   * snapshot.
+   */
   public static final Setting<Long> SNAPSHOT_MEMORY =
       Setting.ofSize(
           "master.snapshot-memory",
           "1GiB",
-          "The memory for the metadata of all snapshots, of which at most a quarter of the heap is used. Above it, old undo snapshots are dropped."
-              + " A new snapshot is rejected if the requested ones alone would exceed it. Running backups and restores have a further quarter of it.");
+          "The memory for the metadata of all snapshots, at most a quarter of the heap. Above it, old undo snapshots are dropped, and then new snapshots are rejected.");
 
   public static final Setting<Long> MAX_HEAP_SIZE =
       Setting.ofSize(

@@ -13,19 +13,21 @@ public final class RegionSettings {
       new Setting<>(
           "region.shard-count",
           "auto",
-          "The shards of a region server, at most 64. Each has an event loop, a log, regions of its own, and an equal part of the server's memory and rate limits. `auto` is one for every two CPUs, but at most one per 128 MiB of `region.memtable-memory`.",
+          "The [shards](../internals/architecture.md#shards) of a region server, at most 64. `auto` is one for every two CPUs, but at most one per 128 MiB of `region.memtable-memory`.",
           RegionSettings::parseShardCount);
 
+  /** A replay spills to files above seven eighths of it. */
   public static final Setting<Long> MEMTABLE_MEMORY =
       Setting.ofSize(
           "region.memtable-memory",
           "512MiB",
-          "The heap for all memtables of a server. The largest are flushed above half of it, a replay spills to files above seven eighths, and writes are rejected above it.");
+          "The heap for all memtables of a server. Flushes start at half of it, and writes are rejected above it.");
+
+  /** Half of it suffices 4 s after the last flush, which shortens the replay after a crash. */
   public static final Setting<Long> FLUSH_SIZE =
       Setting.ofSize(
-          "region.flush-size",
-          "256MiB",
-          "The size at which a server flushes the memtable that its regions of one table share. Half of it suffices 4 s after the last flush, which shortens the replay after a crash.");
+          "region.flush-size", "256MiB", "The size at which a server flushes a table's memtable.");
+
   public static final Setting<Long> LOG_MAX_SIZE =
       Setting.ofSize(
           "region.log-max-size",
@@ -36,7 +38,7 @@ public final class RegionSettings {
       Setting.ofBoolean(
           "region.log-shipping",
           "true",
-          "Whether a server sends its unflushed rows to followers, which take over its regions without replaying its log. It costs one more transfer of each row.");
+          "Whether a server sends its unflushed rows to followers, which shortens a failover and costs one more transfer of each row.");
 
   /**
    * At 1 byte, a follower inserts each row at once. journal/decisions/log-followers.md has the
