@@ -22,7 +22,32 @@ final class TokenGraph {
     private int lastValueNumber = -1;
   }
 
-  private final Map<ByteString, List<Occurrence>> occurrencesByLiteral = new HashMap<>();
+  /** The occurrences of one literal. All words of a binary value have the empty literal. */
+  private static final class Occurrences {
+    private final List<Occurrence> elements = new ArrayList<>(1);
+    private int lastValueNumber = -1;
+
+    /** The value with {@link #lastValueNumber} has used all elements before this index. */
+    private int searchIndex;
+
+    /** Finds or creates the first occurrence that the value has not used. */
+    Occurrence resolveUnused(int valueNumber) {
+      if (lastValueNumber != valueNumber) {
+        lastValueNumber = valueNumber;
+        searchIndex = 0;
+      }
+      while (searchIndex < elements.size()
+          && elements.get(searchIndex).lastValueNumber == valueNumber) {
+        searchIndex++;
+      }
+      if (searchIndex == elements.size()) {
+        elements.add(new Occurrence());
+      }
+      return elements.get(searchIndex);
+    }
+  }
+
+  private final Map<ByteString, Occurrences> occurrencesByLiteral = new HashMap<>();
   private final PathRecorder<Token> paths = new PathRecorder<>();
   private final Token startToken = new Token(new Occurrence(), Bytes.EMPTY, FieldType.NONE, 0);
   private int tokenCount;
@@ -80,7 +105,10 @@ final class TokenGraph {
   /** Finds or creates an available token whose literal is {@code content[offset, literalEnd)}. */
   Token resolveToken(byte[] content, int offset, int literalEnd, int type, int width) {
     ByteString literal = ByteString.copyFrom(content, offset, literalEnd - offset);
-    Occurrence occurrence = resolveOccurrence(literal);
+    Occurrence occurrence =
+        occurrencesByLiteral
+            .computeIfAbsent(literal, _ -> new Occurrences())
+            .resolveUnused(valueNumber);
     for (Token token : occurrence.tokens) {
       if (token.getType() == type && token.getWidth() == width) {
         return token;
@@ -98,17 +126,5 @@ final class TokenGraph {
       paths.writeEdges(output, token);
       token.writeToken(output, content);
     }
-  }
-
-  private Occurrence resolveOccurrence(ByteString literal) {
-    List<Occurrence> occurrences =
-        occurrencesByLiteral.computeIfAbsent(literal, _ -> new ArrayList<>(1));
-    for (Occurrence occurrence : occurrences) {
-      if (occurrence.lastValueNumber != valueNumber) {
-        return occurrence;
-      }
-    }
-    occurrences.add(new Occurrence());
-    return occurrences.getLast();
   }
 }
