@@ -213,10 +213,10 @@ public final class FailureDetector {
     if (silence != null && silence.durationNanos >= computeSilenceTimeoutNanos(peer, silence)) {
       long silentMillis = silence.durationNanos / 1_000_000;
       Address witness = silence.inquiry == null ? null : silence.inquiry.findConfirmingWitness();
-      if (witness != null
-          && peer.isConnected
-          && timeoutFactor <= 1
-          && !isHostAlive(peer, silence)) {
+      // The first probe times out after the failure timeout, which clears peer.isConnected.
+      boolean wasConnected =
+          peer.isConnected || (silence.wasConnected && silence.durationNanos >= timeoutNanos);
+      if (witness != null && wasConnected && timeoutFactor <= 1 && !isHostAlive(peer, silence)) {
         return Optional.of("silent for %d ms, also to %s".formatted(silentMillis, witness));
       }
       if (silence.durationNanos - peer.extensionNanos >= timeoutFactor * timeoutNanos) {
@@ -267,8 +267,8 @@ public final class FailureDetector {
         Math.max(
             survivedSilences.computeMinTimeoutNanos(peer.address, peerCount),
             survivedResponseDelays.computeMinTimeoutNanos(peer.address, peerCount));
-    long minTimeoutNanos = Math.max(silence.minTimeoutNanos, pauseTail.computeMinTimeoutNanos());
-    return Math.max(minTimeoutNanos + peer.extensionNanos, survivedNanos);
+    long minTimeoutNanos = Math.max(silence.timeoutNanos, pauseTail.computeMinTimeoutNanos());
+    return Math.max(Math.max(minTimeoutNanos, peer.extensionNanos), survivedNanos);
   }
 
   private boolean isWatched(Peer peer) {
@@ -292,8 +292,8 @@ public final class FailureDetector {
         .filter(peer -> peer.lastUseNanos - minUseNanos < 0)
         .toList()
         .forEach(peer -> removePeer(peer.address));
-    survivedSilences.removeExpiredDelays();
-    survivedResponseDelays.removeExpiredDelays();
+    survivedSilences.ageDelays();
+    survivedResponseDelays.ageDelays();
     List<Peer> latePeers =
         peersByAddress.values().stream()
             .filter(it -> it.isResponseDue || it.silence != null || isWatched(it))
@@ -323,12 +323,11 @@ public final class FailureDetector {
     if (silence.probe.isCompletedExceptionally() && canProbe) {
       sendProbe(peer, silence);
     }
-    long silenceTimeoutNanos = computeSilenceTimeoutNanos(peer, silence);
-    askWitnessesIfDue(peer, silence, silenceTimeoutNanos);
+    silence.timeoutNanos = computeSilenceTimeoutNanos(peer, silence);
+    askWitnessesIfDue(peer, silence);
     silence.isSuspect |=
-        silence.durationNanos * CONFIRMED_SILENCE_TICKS >= silenceTimeoutNanos * SUSPICION_TICKS;
-    if (!silence.isReported
-        && (silence.isSuspect || isUnusual(peer, silence, silenceTimeoutNanos))) {
+        silence.durationNanos * CONFIRMED_SILENCE_TICKS >= silence.timeoutNanos * SUSPICION_TICKS;
+    if (!silence.isReported && (silence.isSuspect || isUnusual(peer, silence))) {
       reportUnusualSilence(peer, silence);
     }
   }
@@ -352,19 +351,19 @@ public final class FailureDetector {
    * With the least timeout, the first tick of a silence is unusual unless the peer has recently
    * survived one. Half a tick is the tolerance for late timers.
    */
-  private boolean isUnusual(Peer peer, Silence silence, long silenceTimeoutNanos) {
+  private boolean isUnusual(Peer peer, Silence silence) {
     long usualNanos =
         Math.max(
             survivedSilences.getDelayNanos(peer.address),
-            silenceTimeoutNanos / CONFIRMED_SILENCE_TICKS - tickNanos);
+            silence.timeoutNanos / CONFIRMED_SILENCE_TICKS - tickNanos);
     return silence.durationNanos >= usualNanos + tickNanos / 2;
   }
 
   /** The first inquiry ends a tick before the timeout. Others follow while the peer is silent. */
-  private void askWitnessesIfDue(Peer peer, Silence silence, long silenceTimeoutNanos) {
+  private void askWitnessesIfDue(Peer peer, Silence silence) {
     long inquiryNanos = (CONFIRMED_SILENCE_TICKS - 1) * tickNanos;
     if (silence.durationNanos
-            >= Math.max(silenceTimeoutNanos - inquiryNanos, silence.nextInquiryNanos)
+            >= Math.max(silence.timeoutNanos - inquiryNanos, silence.nextInquiryNanos)
         && (silence.inquiry == null || silence.inquiry.isFinished())) {
       List<Address> candidates =
           peersByAddress.values().stream()
@@ -385,6 +384,7 @@ public final class FailureDetector {
     peer.silence =
         new Silence(
             nowNanos, isDuringTakeover ? timeoutNanos / 2 : CONFIRMED_SILENCE_TICKS * tickNanos);
+    peer.silence.wasConnected = peer.isConnected;
     peer.silence.isInSteadyState =
         !isDuringTakeover && peer.isConnected && peer.extensionNanos == 0;
     sendProbe(peer, peer.silence);
@@ -465,9 +465,13 @@ public final class FailureDetector {
   /** The time from a probe to the next response of any kind. */
   private static final class Silence {
     final long startNanos;
-    final long minTimeoutNanos;
     CompletableFuture<?> probe = Futures.completedVoid();
     long durationNanos;
+
+    /** It never falls, although the delays that raised it age during the silence. */
+    long timeoutNanos;
+
+    boolean wasConnected;
 
     /** Whether no takeover, start or announced work explains it. */
     boolean isInSteadyState;
@@ -478,8 +482,8 @@ public final class FailureDetector {
     @Nullable WitnessInquiry inquiry;
     long nextInquiryNanos;
 
-    Silence(long startNanos, long minTimeoutNanos) {
-      this.minTimeoutNanos = minTimeoutNanos;
+    Silence(long startNanos, long timeoutNanos) {
+      this.timeoutNanos = timeoutNanos;
       this.startNanos = startNanos;
     }
   }

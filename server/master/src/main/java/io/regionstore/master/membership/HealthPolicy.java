@@ -25,6 +25,9 @@ final class HealthPolicy {
    */
   private static final int MAX_TIMEOUT_FACTOR = 10;
 
+  /** The factor when exactly half of the other processes are suspect, as with two of three. */
+  private static final double MIN_SHARED_TIMEOUT_FACTOR = 1.25;
+
   /** This far above the median process, a new owner would be faster, whatever the load is. */
   private static final double MAX_PAUSED_SHARE = 0.25;
 
@@ -77,7 +80,12 @@ final class HealthPolicy {
   static double computeTimeoutFactor(FailureDetector detector, Collection<Address> addresses) {
     long otherSuspectCount = addresses.stream().filter(detector::isSuspect).count() - 1;
     double suspectShare = (double) otherSuspectCount / Math.max(1, addresses.size() - 1);
-    return suspectShare < 0.5 ? 1 : 1 + (MAX_TIMEOUT_FACTOR - 1) * suspectShare * suspectShare;
+    return suspectShare < 0.5
+        ? 1
+        : Math.clamp(
+            1 + 2 * MAX_TIMEOUT_FACTOR * (suspectShare - 0.5),
+            MIN_SHARED_TIMEOUT_FACTOR,
+            MAX_TIMEOUT_FACTOR);
   }
 
   Health getHealth(ServerSession server) {

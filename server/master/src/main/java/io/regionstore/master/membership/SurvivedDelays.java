@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The longest recent delay after which each peer did respond. Such delays show an overload, which a
- * failover would only increase, so they raise the timeouts.
+ * failover would only increase, so they raise the timeouts. An overload renews its delays, and a
+ * single pause or partition does not. So only a fresh delay raises a timeout above {@code
+ * maxDelayNanos}, which is the failure timeout.
  */
 final class SurvivedDelays {
   private static final int OWN_DELAY_FACTOR = 3;
@@ -17,13 +19,16 @@ final class SurvivedDelays {
   /** A delay is remembered for this multiple of the longest one that counts. */
   private static final int RETENTION_FACTOR = 10;
 
-  private record Delay(long durationNanos, long endNanos) {}
+  /** A delay is fresh for this multiple of the longest one that counts. */
+  private static final int FRESHNESS_FACTOR = 2;
+
+  private record Delay(long durationNanos, long endNanos, boolean isFresh) {}
 
   private final EventLoop loop;
   private final long maxDelayNanos;
   private final Map<Address, Delay> delaysByAddress = new HashMap<>();
 
-  /** The durations in {@link #delaysByAddress}, ascending, or null if they have changed. */
+  /** The shared timeout of each delay, ascending, or null if they have changed. */
   private long @Nullable [] sortedNanos;
 
   SurvivedDelays(EventLoop loop, long maxDelayNanos) {
@@ -39,12 +44,24 @@ final class SurvivedDelays {
     long previousNanos = getDelayNanos(address);
     if (durationNanos > 0 && 2 * durationNanos >= previousNanos) {
       long newNanos = Math.min(Math.max(durationNanos, previousNanos), maxDelayNanos);
-      delaysByAddress.put(address, new Delay(newNanos, loop.getMonotonicNanos()));
-      sortedNanos = newNanos == previousNanos ? sortedNanos : null;
+      Delay previous =
+          delaysByAddress.put(
+              address, new Delay(newNanos, loop.getMonotonicNanos(), /* isFresh= */ true));
+      if (previous == null || !previous.isFresh || newNanos != previousNanos) {
+        sortedNanos = null;
+      }
     }
   }
 
-  void removeExpiredDelays() {
+  void ageDelays() {
+    long minFreshEndNanos = loop.getMonotonicNanos() - FRESHNESS_FACTOR * maxDelayNanos;
+    for (Map.Entry<Address, Delay> entry : delaysByAddress.entrySet()) {
+      Delay delay = entry.getValue();
+      if (delay.isFresh && delay.endNanos - minFreshEndNanos < 0) {
+        entry.setValue(new Delay(delay.durationNanos, delay.endNanos, /* isFresh= */ false));
+        sortedNanos = null;
+      }
+    }
     long minEndNanos = loop.getMonotonicNanos() - RETENTION_FACTOR * maxDelayNanos;
     if (delaysByAddress.values().removeIf(delay -> delay.endNanos - minEndNanos < 0)) {
       sortedNanos = null;
@@ -53,8 +70,10 @@ final class SurvivedDelays {
 
   /** Returns the least timeout for {@code address}, which is one of {@code peerCount} peers. */
   long computeMinTimeoutNanos(Address address, int peerCount) {
+    Delay delay = delaysByAddress.get(address);
     return Math.max(
-        OWN_DELAY_FACTOR * getDelayNanos(address), computeSharedTimeoutNanos(peerCount));
+        delay == null ? 0 : computeTimeoutNanos(delay, OWN_DELAY_FACTOR),
+        computeSharedTimeoutNanos(peerCount));
   }
 
   /**
@@ -63,14 +82,22 @@ final class SurvivedDelays {
   long computeSharedTimeoutNanos(int peerCount) {
     if (sortedNanos == null) {
       sortedNanos =
-          delaysByAddress.values().stream().mapToLong(Delay::durationNanos).sorted().toArray();
+          delaysByAddress.values().stream()
+              .mapToLong(delay -> computeTimeoutNanos(delay, SHARED_DELAY_FACTOR))
+              .sorted()
+              .toArray();
     }
     int index = sortedNanos.length - Math.max(2, Math.ceilDiv(peerCount, 2));
-    return index < 0 ? 0 : SHARED_DELAY_FACTOR * sortedNanos[index];
+    return index < 0 ? 0 : sortedNanos[index];
   }
 
   long getDelayNanos(Address address) {
     Delay delay = delaysByAddress.get(address);
     return delay == null ? 0 : delay.durationNanos;
+  }
+
+  private long computeTimeoutNanos(Delay delay, int factor) {
+    long timeoutNanos = factor * delay.durationNanos;
+    return delay.isFresh ? timeoutNanos : Math.min(timeoutNanos, maxDelayNanos);
   }
 }

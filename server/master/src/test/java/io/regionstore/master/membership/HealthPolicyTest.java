@@ -154,7 +154,7 @@ class HealthPolicyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, 1500, 2400", "11000, 140, 270"})
+  @CsvSource({"1000, 1500, 2400", "3000, 1000, 1150", "11000, 140, 270"})
   void remembersPauseOfServerForTenTimeouts(int idleMillis, long minMillis, long maxMillis) {
     pauseProcesses(List.of(server), 700);
     runForMillis(idleMillis);
@@ -202,6 +202,43 @@ class HealthPolicyTest {
     pauseProcesses(List.of(server), 2_000);
 
     assertNoRegionIsReassigned();
+  }
+
+  @Test
+  void appliesFailureTimeoutOnceSharedPauseHasNotRecurred() {
+    pauseProcesses(otherServers, 900);
+    runForMillis(3_000);
+    server.pause();
+
+    assertThat(measureMillisUntilFence()).isBetween(1_000L, 1_150L);
+  }
+
+  @Test
+  void replacesPausedMasterAfterFailureTimeoutOnceSharedPauseHasNotRecurred() {
+    pauseProcesses(otherServers, 900);
+    runForMillis(3_000);
+    cluster.getActiveMaster().pause();
+
+    assertThat(measureMillisUntil(Failpoint.MASTER_ELECTED)).isBetween(1_000L, 1_150L);
+  }
+
+  @Test
+  void keepsServerThatPausesWhileSharedPausesRecur() {
+    for (int round = 0; round < 4; round++) {
+      pauseProcesses(otherServers, 500);
+      runForMillis(1_000);
+    }
+    pauseProcesses(List.of(server), 2_000);
+
+    assertNoRegionIsReassigned();
+  }
+
+  @Test
+  void fencesServersThatPauseWithHalfOfTheOthersAfter1250Millis() {
+    server.pause();
+    otherServers.subList(0, 2).forEach(SimulatedProcess::pause);
+
+    assertThat(measureMillisUntil(Failpoint.TAKEOVER_LOG_FENCED)).isBetween(1_250L, 1_400L);
   }
 
   @Test
