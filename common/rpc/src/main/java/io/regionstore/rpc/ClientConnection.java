@@ -65,29 +65,12 @@ final class ClientConnection extends Connection {
   private final RpcClient client;
   private final RpcClient.Route route;
   private final @Nullable ClientTls tls;
+  private final CallWriter callWriter;
   private final Map<Long, PendingCall<?>> callsById = new LinkedHashMap<>();
   private final long handshakeDeadlineNanos;
   private long connectDeadlineNanos;
-  private PeerClock peerClock = new PeerClock();
   private State state = State.CONNECTING;
   private long callCount;
-
-  /** Null before the first call of the stream. */
-  private @Nullable CallerIdentity sentCaller;
-
-  private long sentClusterId = CallOptions.NO_CLUSTER_ID;
-
-  /**
-   * Holds a call that needs the clock offset or the server's release, and those after it, until the
-   * server has responded to the clock probe.
-   */
-  private @Nullable FrameWriter deferredWriter;
-
-  /** Whether {@link #deferredWriter} holds a request with a cluster id, even an expired one. */
-  private boolean hasDeferredClusterId;
-
-  /** Whether a server of release 0.2.0 or earlier could handle this connection's requests. */
-  private boolean mayIgnoreClusterId;
 
   /** At or before every deadline of this connection. */
   private long earliestDeadlineNanos;
@@ -121,7 +104,7 @@ final class ClientConnection extends Connection {
     writer.setVersion(route.version());
     this.client = client;
     this.route = route;
-    this.mayIgnoreClusterId = route.version() != ServerProtocol.VERSION;
+    this.callWriter = new CallWriter(writer, route.version(), tls);
     this.connectDeadlineNanos = nowNanos + CONNECT_TIMEOUT.toNanos();
     this.handshakeDeadlineNanos = nowNanos + HANDSHAKE_TIMEOUT.toNanos();
     this.earliestDeadlineNanos = connectDeadlineNanos;
@@ -161,21 +144,15 @@ final class ClientConnection extends Connection {
 
   <Q, R> CompletableFuture<R> sendCall(
       RpcMethod<Q, R> method, Q request, Duration timeout, long nowNanos) {
-    if (writer.isFull() || getCallWriter().isFull() || callsById.size() >= MAX_PENDING_CALLS) {
+    if (callWriter.isFull() || callsById.size() >= MAX_PENDING_CALLS) {
       return failedFuture(
           new RpcException(
               ErrorCode.UNAVAILABLE, "the request queue to " + route.address() + " is full"));
     }
     long callId = WireFormat.encodeCallId(++callCount, timeout);
     try {
-      writeOptions(method.options());
-      getCallWriter()
-          .writeFrame(WireFormat.REQUEST, method.id(), callId, method.requestCodec(), request);
+      callWriter.writeCall(method, callId, request);
     } catch (RuntimeException exception) {
-      if (method.options().hasStrictTimeout()) {
-        // Any control frame ends the call time, which would otherwise apply to the next request.
-        writeControlFrame(getCallWriter(), WireFormat.SET_CLUSTER_ID, sentClusterId);
-      }
       return failedFuture(exception);
     }
     var deadline =
@@ -306,8 +283,8 @@ final class ClientConnection extends Connection {
         // This precedes every response, so a gateway learns of no server to which it could send a
         // table call.
         close("the server runs release 0.2.0 or earlier, and would ignore the stated caller");
-      } else {
-        finishClockProbe(type, body);
+      } else if (state != State.CLOSED && !callWriter.tryFinishClockProbe(type, body)) {
+        rejectOldServer();
       }
       return;
     }
@@ -317,7 +294,7 @@ final class ClientConnection extends Connection {
       String message = WireFormat.TEXT_CODEC.decode(body);
       if (code == ErrorCode.UNAVAILABLE) {
         // An offset that is too low makes the server reject requests as expired.
-        peerClock.invalidateOffset();
+        callWriter.invalidateClockOffset();
       }
       if (call != null) {
         call.result().completeExceptionally(new RpcException(code, message));
@@ -373,22 +350,6 @@ final class ClientConnection extends Connection {
         });
   }
 
-  private FrameWriter getCallWriter() {
-    return deferredWriter == null ? writer : deferredWriter;
-  }
-
-  /** Only a server that checks cluster ids responds to a clock probe without an error. */
-  private void deferCallsUntilReleaseIsKnown() {
-    peerClock.invalidateOffset();
-    if (peerClock.tryStartProbe(System.nanoTime())) {
-      writeControlFrame(writer, WireFormat.READ_CLOCK, 0);
-    }
-    if (deferredWriter == null) {
-      deferredWriter = writer.createDeferredWriter();
-    }
-    hasDeferredClusterId = true;
-  }
-
   /** Closes the connection, which has sent no request with a cluster id. */
   private void rejectOldServer() {
     String reason =
@@ -401,86 +362,12 @@ final class ClientConnection extends Connection {
     }
   }
 
-  private void writeOptions(CallOptions options) {
-    if (mayIgnoreClusterId && options.requiresClusterIdCheck()) {
-      deferCallsUntilReleaseIsKnown();
-    }
-    writeCaller(options.caller());
-    if (options.clusterId() != sentClusterId) {
-      writeControlFrame(getCallWriter(), WireFormat.SET_CLUSTER_ID, options.clusterId());
-      sentClusterId = options.clusterId();
-    }
-    if (options.hasStrictTimeout()) {
-      long callNanos = System.nanoTime();
-      if (peerClock.tryStartProbe(callNanos)) {
-        writeControlFrame(writer, WireFormat.READ_CLOCK, 0);
-      }
-      if (deferredWriter == null && !peerClock.hasOffset(callNanos)) {
-        deferredWriter = writer.createDeferredWriter();
-      }
-      writeControlFrame(
-          getCallWriter(),
-          WireFormat.SET_CALL_TIME,
-          callNanos + options.transitAllowance().toNanos());
-    }
-  }
-
-  private void writeCaller(CallerIdentity caller) {
-    boolean isImplied =
-        sentCaller == null
-            ? caller.equals(CallerIdentity.SELF)
-                && (tls == null
-                    || !tls.hasServerCredential()
-                    || route.version() != WireFormat.VERSION)
-            : caller.equals(sentCaller);
-    if (!isImplied) {
-      getCallWriter()
-          .writeFrame(
-              WireFormat.REQUEST,
-              WireFormat.SET_CALLER,
-              WireFormat.CONTROL_CALL_ID,
-              WireFormat.CALLER_CODEC,
-              caller);
-    }
-    sentCaller = caller;
-  }
-
-  private static void writeControlFrame(FrameWriter output, int methodId, long value) {
-    output.writeFrame(
-        WireFormat.REQUEST, methodId, WireFormat.CONTROL_CALL_ID, WireFormat.LONG_CODEC, value);
-  }
-
-  /** A server that responds with an error counts every timeout from when it reads the request. */
-  private void finishClockProbe(int frameType, ByteBuf body) {
-    if (state == State.CLOSED) {
-      return;
-    }
-    if (frameType == WireFormat.RESPONSE) {
-      long offsetNanos =
-          peerClock.updateOffset(WireFormat.LONG_CODEC.decode(body), System.nanoTime());
-      writeControlFrame(writer, WireFormat.SET_CLOCK_OFFSET, offsetNanos);
-      mayIgnoreClusterId = false;
-    } else if (hasDeferredClusterId) {
-      rejectOldServer();
-      return;
-    }
-    peerClock.finishProbe();
-    if (deferredWriter != null) {
-      writer.takeFrames(deferredWriter);
-      hasDeferredClusterId = false;
-      deferredWriter = null;
-    }
-  }
-
   /** Fails the buffered calls, and closes the connection unless its handshake may continue. */
   private void expireConnect(long nowNanos) {
     List<PendingCall<?>> calls = removeAllCalls();
     String reason = "cannot connect: no response within " + CONNECT_TIMEOUT.toMillis() + " ms";
     if (tls != null && channel.isActive() && nowNanos < handshakeDeadlineNanos) {
-      writer.resetStream();
-      peerClock = new PeerClock();
-      sentCaller = null;
-      sentClusterId = CallOptions.NO_CLUSTER_ID;
+      callWriter.resetStream();
       connectDeadlineNanos = nowNanos + CONNECT_TIMEOUT.toNanos();
       earliestDeadlineNanos = connectDeadlineNanos;
     } else {
@@ -567,11 +454,7 @@ final class ClientConnection extends Connection {
   }
 
   private List<PendingCall<?>> removeAllCalls() {
-    if (deferredWriter != null) {
-      deferredWriter.release();
-      hasDeferredClusterId = false;
-      deferredWriter = null;
-    }
+    callWriter.discardDeferredCalls();
     List<PendingCall<?>> calls = List.copyOf(callsById.values());
     callsById.clear();
     return calls;
