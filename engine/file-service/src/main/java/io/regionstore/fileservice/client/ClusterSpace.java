@@ -1,5 +1,7 @@
 package io.regionstore.fileservice.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.runtime.EventLoop;
@@ -8,9 +10,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** Estimates how many bytes of spill files fit in the cluster. */
+/** Estimates which files the cluster has space for. */
 final class ClusterSpace {
   /** Each write request asks, and an estimate visits every file server. */
   private static final Duration ESTIMATE_AGE_PER_GIB = Duration.ofMillis(20);
@@ -74,5 +77,36 @@ final class ClusterSpace {
             totalBytes / FileRecords.REPLICA_COUNT,
             (totalBytes - domainBytes.getFirst()) / (FileRecords.REPLICA_COUNT - 1));
     return Math.max(domainBytes.get(1), fullyReplicatedBytes);
+  }
+
+  List<String> listServersBlockingLogs(boolean isMetadata) {
+    return listBlockingServers(it -> it.estimateLogSpace().acceptsAppends(isMetadata));
+  }
+
+  List<String> listServersBlockingStoreFiles() {
+    return listBlockingServers(it -> it.getStatus().orElseThrow().getAcceptsStoreFiles());
+  }
+
+  boolean hasFullLogDisks() {
+    return !listBlockingServers(it -> it.estimateLogSpace().getAdmissibleBytes() >= 0).isEmpty();
+  }
+
+  /** Returns the servers without space, unless two failure domains have it. */
+  private List<String> listBlockingServers(Predicate<RemoteServer> hasSpace) {
+    Map<Boolean, List<RemoteServer>> serversByAcceptance =
+        directory.getServers().stream()
+            .filter(RemoteServer::isOperational)
+            .filter(it -> !it.getStatus().orElseThrow().getIsDecommissioning())
+            .collect(Collectors.partitioningBy(hasSpace));
+    long domainCount =
+        requireNonNull(serversByAcceptance.get(true)).stream()
+            .map(RemoteServer::getFailureDomain)
+            .distinct()
+            .count();
+    return domainCount >= FileRecords.WRITE_QUORUM
+        ? List.of()
+        : requireNonNull(serversByAcceptance.get(false)).stream()
+            .map(RemoteServer::getName)
+            .toList();
   }
 }

@@ -154,11 +154,11 @@ public final class FileRepairer {
 
   private CompletableFuture<Void> refreshTasks(ReplicaInventory inventory) {
     fileCount = inventory.getFileCount();
-    inventoriedServerNames = inventory.getServerNames();
+    inventoriedServerNames = inventory.getServers().getServerNames();
     queue.setServerCount(inventoriedServerNames.size());
     failedTargetsByFileId.keySet().removeIf(fileId -> !inventory.containsFile(fileId));
     long nowNanos = environment.getEventLoop().getMonotonicNanos();
-    forecast.addSample(nowNanos, inventory.getFreeBytesByName());
+    forecast.addSample(nowNanos, inventory.getServers().getFreeBytesByName());
     return Futures.computeInBackground(environment, () -> createReplicaTasks(inventory, nowNanos))
         .thenCombine(
             converter.createTasks(inventory),
@@ -226,11 +226,11 @@ public final class FileRepairer {
   /** Unlisted shards may be from a rejected conversion, so the listed copies take precedence. */
   private boolean lacksOnlyRestartingServers(
       ReplicaInventory inventory, long fileId, FileRecord file) {
-    return inventory.listServersWithoutCopy(fileId, file).stream()
+    return inventory.getServers().listServersWithoutCopy(fileId, file).stream()
         .map(directory::getServer)
         .noneMatch(
             server ->
-                inventory.getServerNames().contains(server.getName())
+                inventory.getServers().getServerNames().contains(server.getName())
                     || server.isUnresponsiveFor(repairDelay.get()));
   }
 
@@ -238,7 +238,7 @@ public final class FileRepairer {
       ReplicaInventory inventory, long fileId, FileRecord inventoriedFile) {
     if (inventoriedFile.hasShards()) {
       return shardRepairer.repairFile(
-          fileId, inventoriedFile, inventory.assessShards(fileId, inventoriedFile));
+          fileId, inventoriedFile, inventory.getServers().assessShards(fileId, inventoriedFile));
     }
     return inventoriedFile.hasPendingShards()
         ? shardMover
@@ -279,10 +279,10 @@ public final class FileRepairer {
       this.fileId = fileId;
       this.file = file;
       this.holders =
-          inventory.findHolders(fileId, file).stream()
+          inventory.getServers().findHolders(fileId, file).stream()
               .map(holder -> directory.getServer(holder.getServerName()))
               .toList();
-      this.hasStaleLocation = inventory.hasStaleLocation(fileId, file);
+      this.hasStaleLocation = inventory.getServers().hasStaleLocation(fileId, file);
       this.maxNewTargetCount = computeMaxNewTargetCount(inventory);
       var usedDomains = new HashSet<Optional<String>>();
       Stream.concat(holders.stream(), directory.getServers(file).stream())
@@ -318,7 +318,7 @@ public final class FileRepairer {
           directory.getServers(file).stream()
               .filter(it -> it.getStatus().filter(ServerStatus::getAcceptsStoreFiles).isPresent())
               .count();
-      return inventory.hasReplicaBytes(fileId, file)
+      return inventory.getServers().hasReplicaBytes(fileId, file)
               && listedTargetCount <= FileRecords.REPLICA_COUNT
           ? 1
           : 0;

@@ -109,7 +109,7 @@ final class Rebalancer {
 
   /** Returns the moves by the name of their target. */
   private Map<String, Queue<FileMove>> planMoves(ReplicaInventory inventory) {
-    List<RebalancePlanner.Server> servers = inventory.summarizeServers();
+    List<RebalancePlanner.Server> servers = inventory.getServers().summarizeServers();
     List<String> serverNames = servers.stream().map(RebalancePlanner.Server::name).toList();
     long[] fileIds = inventory.listHealthyStoreFileIds();
     var moves = new TreeMap<String, Queue<FileMove>>();

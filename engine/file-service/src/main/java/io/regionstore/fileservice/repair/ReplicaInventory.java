@@ -6,12 +6,9 @@ import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.fileservice.catalog.ShardLayouts;
 import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.fileservice.client.FileTable;
-import io.regionstore.fileservice.client.RemoteServer;
 import io.regionstore.fileservice.client.SealedFileCache;
 import io.regionstore.fileservice.erasure.ShardIds;
-import io.regionstore.fileservice.placement.RebalancePlanner;
 import io.regionstore.fileservice.wire.FileRecord;
-import io.regionstore.fileservice.wire.ReplicaLocation;
 import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.runtime.AsyncLoops;
 import io.regionstore.runtime.Environment;
@@ -19,7 +16,6 @@ import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,11 +25,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -58,8 +52,7 @@ final class ReplicaInventory {
   record DegradedFile(long fileId, FileRecord file, int copyCount) {}
 
   private final FileTable files;
-  private final Map<String, ServerInventory> inventories = new TreeMap<>();
-  private final Set<String> failedDiskServerNames = new HashSet<>();
+  private final ServerInventories servers = new ServerInventories();
 
   /** The files that were created, sealed or rebalanced after the catalog was listed. */
   private final Set<Long> newFileIds = new HashSet<>();
@@ -112,7 +105,7 @@ final class ReplicaInventory {
             loop,
             client.getDirectory().getServers(),
             MAX_CONCURRENT_CALLS,
-            server -> addInventory(loop, server))
+            server -> servers.addInventory(loop, server))
         .thenCompose(_ -> Futures.computeInBackground(environment, this::compareAllFiles))
         .thenCompose(
             fileIds ->
@@ -137,7 +130,7 @@ final class ReplicaInventory {
     if (!listed.hasSealedLength()) {
       newFileIds.add(fileId);
     } else if (reloaded != null
-        && countCopies(fileId, reloaded) == 0
+        && servers.countCopies(fileId, reloaded) == 0
         && hasMoved(listed, reloaded)) {
       movedFileIds.add(fileId);
     } else if (reloaded != null
@@ -153,15 +146,8 @@ final class ReplicaInventory {
             && !reloaded.getReplicasList().containsAll(listed.getReplicasList()));
   }
 
-  Map<String, Long> getFreeBytesByName() {
-    return inventories.values().stream()
-        .map(ServerInventory::getStatus)
-        .collect(Collectors.toMap(ServerStatus::getServerName, ServerStatus::getFreeBytes));
-  }
-
-  /** Returns the names of the servers whose inventories were read. */
-  Set<String> getServerNames() {
-    return Set.copyOf(inventories.keySet());
+  ServerInventories getServers() {
+    return servers;
   }
 
   boolean containsFile(long fileId) {
@@ -181,10 +167,11 @@ final class ReplicaInventory {
       FileRecord file = entry.getValue();
       if (isUnderReplicated(fileId, file)) {
         if (++underReplicatedCount <= MAX_SAMPLE_COUNT) {
-          samples.add(describeFile(fileId, file));
+          samples.add(servers.describeFile(fileId, file));
         }
-        if (file.getSealedLength() > 0 && countCopies(fileId, file) == 0) {
-          unavailableFiles.add(new UnavailableFile(fileId, listNeededServerNames(fileId, file)));
+        if (file.getSealedLength() > 0 && servers.countCopies(fileId, file) == 0) {
+          unavailableFiles.add(
+              new UnavailableFile(fileId, servers.listNeededServerNames(fileId, file)));
         }
       }
     }
@@ -199,33 +186,11 @@ final class ReplicaInventory {
   private FileHealthReport.Usage measureUsage(OptionalDouble daysUntilFull) {
     return new FileHealthReport.Usage(
         (int) files.streamFiles().filter(it -> it.getValue().hasShards()).count(),
-        files.streamFiles().mapToLong(it -> getLength(it.getKey(), it.getValue())).sum(),
-        inventories.values().stream().mapToLong(ServerInventory::sumDiskBytes).sum(),
+        files.streamFiles().mapToLong(it -> servers.getLength(it.getKey(), it.getValue())).sum(),
+        servers.getInventoriesByName().values().stream()
+            .mapToLong(ServerInventory::sumDiskBytes)
+            .sum(),
         daysUntilFull);
-  }
-
-  private long getLength(long fileId, FileRecord file) {
-    return file.hasSealedLength()
-        ? file.getSealedLength()
-        : findInventories(file).mapToLong(it -> it.getIntactLength(fileId)).reduce(0, Math::max);
-  }
-
-  /**
-   * Returns the listed servers whose inventories were not read, since the others have no intact
-   * replica. If there is none, only an earlier disk of a listed server can have one.
-   */
-  private List<String> listNeededServerNames(long fileId, FileRecord file) {
-    List<String> listedNames = listServersWithoutCopy(fileId, file);
-    List<String> absentNames =
-        listedNames.stream().filter(name -> !inventories.containsKey(name)).toList();
-    return absentNames.isEmpty() ? listedNames : absentNames;
-  }
-
-  /** Returns the listed servers of an unavailable file that show no intact replica or shard. */
-  List<String> listServersWithoutCopy(long fileId, FileRecord file) {
-    return file.hasShards()
-        ? assessShards(fileId, file).listServersWithoutIntactShard()
-        : FileRecords.getServerNames(file);
   }
 
   /** Returns the open files that count as under-replicated. */
@@ -246,7 +211,7 @@ final class ReplicaInventory {
         .map(
             it ->
                 new DegradedFile(
-                    it.getKey(), it.getValue(), countCopies(it.getKey(), it.getValue())))
+                    it.getKey(), it.getValue(), servers.countCopies(it.getKey(), it.getValue())))
         .sorted(Comparator.comparingInt(DegradedFile::copyCount))
         .toList();
   }
@@ -276,20 +241,6 @@ final class ReplicaInventory {
                     == 1);
   }
 
-  /** Returns the servers that keep replicas, in name order. */
-  List<RebalancePlanner.Server> summarizeServers() {
-    return inventories.values().stream()
-        .filter(inventory -> keepsReplicas(inventory.getStatus()))
-        .map(
-            inventory ->
-                new RebalancePlanner.Server(
-                    inventory.getStatus().getServerName(),
-                    inventory.getStatus().getFailureDomain(),
-                    inventory.sumIntactBytes(),
-                    inventory.getStatus().getFreeBytes()))
-        .toList();
-  }
-
   /** Returns the unlisted replicas and shards of sealed files that are safe without them. */
   List<UnlistedReplica> findSurplusReplicas() {
     return suspectReplicas.stream()
@@ -308,7 +259,7 @@ final class ReplicaInventory {
   /** Returns nothing unless {@code file} is a store file with an unlisted replica or shard. */
   Optional<UnlistedCopies> findUnlistedCopies(long fileId, FileRecord file) {
     return suspectOwnerIds.contains(fileId) && !file.getIsLogSegment() && file.getSealedLength() > 0
-        ? UnlistedCopies.findCopies(fileId, file, inventories.values())
+        ? UnlistedCopies.findCopies(fileId, file, servers.getInventoriesByName().values())
         : Optional.empty();
   }
 
@@ -324,85 +275,20 @@ final class ReplicaInventory {
     return ShardIds.listOwnerIds(replica.replicaId()).stream().filter(files::containsFile).toList();
   }
 
-  ShardHealth assessShards(long fileId, FileRecord file) {
-    return ShardHealth.assessFile(fileId, file, inventories);
-  }
-
-  private int countCopies(long fileId, FileRecord file) {
-    return file.hasShards()
-        ? assessShards(fileId, file).countEquivalentCopies()
-        : findHolders(fileId, file).size();
-  }
-
   private boolean hasRedundantCopies(long fileId) {
     FileRecord file = files.findFile(fileId);
     if (file != null && file.hasShards()) {
-      return assessShards(fileId, file).areAllIntact();
+      return servers.assessShards(fileId, file).areAllIntact();
     }
     return file != null
         && file.hasSealedLength()
-        && findHolders(fileId, file).size() >= FileRecords.WRITE_QUORUM;
-  }
-
-  /** Returns the listed servers that hold all of a sealed file, with no known damage. */
-  List<ServerStatus> findHolders(long fileId, FileRecord file) {
-    return findInventories(file)
-        .filter(inventory -> inventory.hasIntactReplica(fileId, file.getSealedLength()))
-        .map(ServerInventory::getStatus)
-        .toList();
-  }
-
-  /** Returns whether a listed server responds, and may be able to send some pages of a file. */
-  boolean hasReplicaBytes(long fileId, FileRecord file) {
-    return findInventories(file).anyMatch(inventory -> inventory.hasReplicaBytes(fileId))
-        || FileRecords.getServerNames(file).stream().anyMatch(failedDiskServerNames::contains);
+        && servers.findHolders(fileId, file).size() >= FileRecords.WRITE_QUORUM;
   }
 
   private boolean isListed(long fileId, UnlistedReplica replica) {
     FileRecord file = files.findFile(fileId);
     return file != null
         && ShardLayouts.isListed(fileId, file, replica.replicaId(), replica.serverName());
-  }
-
-  private String describeFile(long fileId, FileRecord file) {
-    if (file.hasShards()) {
-      return "fileId=%d, an erasure-coded store file, is under-replicated: %s"
-          .formatted(fileId, assessShards(fileId, file).describeDefects());
-    }
-    return "fileId=%d, %s %s of creatorId=%d, is under-replicated: %s"
-        .formatted(
-            fileId,
-            file.hasSealedLength() ? "a sealed" : "an open",
-            file.getIsLogSegment() ? "log segment" : "store file",
-            file.getCreatorId(),
-            file.getReplicasList().stream()
-                .map(it -> it.getServerName() + " " + describeReplica(fileId, file, it))
-                .collect(Collectors.joining(", ")));
-  }
-
-  private String describeReplica(long fileId, FileRecord file, ReplicaLocation location) {
-    ServerInventory inventory = inventories.get(location.getServerName());
-    if (inventory == null) {
-      return failedDiskServerNames.contains(location.getServerName())
-          ? "has a failed disk"
-          : "does not respond";
-    }
-    if (inventory.getStatus().getIsDecommissioning()) {
-      return "is decommissioning";
-    }
-    if (inventory.getStatus().getHasInvalidCertificate()) {
-      return "has an invalid certificate";
-    }
-    if (!file.hasSealedLength() && hasLostDisk(location)) {
-      return "has lost its disk";
-    }
-    if (!findHolders(fileId, file).contains(inventory.getStatus())) {
-      return "has no intact copy";
-    }
-    String domain = inventory.getStatus().getFailureDomain();
-    return Collections.frequency(listFailureDomains(file), domain) > 1
-        ? "shares the failure domain '%s'".formatted(domain)
-        : "has it";
   }
 
   private boolean isNewerThanInventories(long fileId) {
@@ -413,68 +299,30 @@ final class ReplicaInventory {
     return isUnderReplicated(fileId, file)
         || file.getReplicasCount() > FileRecords.REPLICA_COUNT
         || ShardLayouts.hasPendingTargets(file)
-        || hasStaleLocation(fileId, file);
-  }
-
-  /**
-   * Returns whether a sealed log segment has an intact replica whose location names a lost disk.
-   */
-  boolean hasStaleLocation(long fileId, FileRecord file) {
-    return file.getIsLogSegment()
-        && file.getSealedLength() > 0
-        && file.getReplicasList().stream()
-            .filter(this::hasLostDisk)
-            .flatMap(replica -> Stream.ofNullable(inventories.get(replica.getServerName())))
-            .anyMatch(inventory -> inventory.hasIntactReplica(fileId, file.getSealedLength()));
+        || servers.hasStaleLocation(fileId, file);
   }
 
   private boolean isUnderReplicated(long fileId, FileRecord file) {
     if (!file.hasSealedLength()) {
-      return file.getReplicasList().stream().anyMatch(this::hasLostDisk) || isMisplaced(file);
+      return file.getReplicasList().stream().anyMatch(servers::hasLostDisk)
+          || servers.isMisplaced(file);
     }
     if (isNewerThanInventories(fileId)) {
       return false;
     }
     if (file.hasShards()) {
-      return !assessShards(fileId, file).isHealthy();
+      return !servers.assessShards(fileId, file).isHealthy();
     }
     if (file.getSealedLength() == 0) {
       // An idle log keeps empty segments. They have nothing to lose, but must leave the server too.
-      return isMisplaced(file);
+      return servers.isMisplaced(file);
     }
-    return findHolders(fileId, file).stream()
-            .filter(ReplicaInventory::keepsReplicas)
+    return servers.findHolders(fileId, file).stream()
+            .filter(ServerInventories::keepsReplicas)
             .map(ServerStatus::getFailureDomain)
             .distinct()
             .count()
         < FileRecords.REPLICA_COUNT;
-  }
-
-  static boolean keepsReplicas(ServerStatus server) {
-    return !server.getIsDecommissioning() && !server.getHasInvalidCertificate();
-  }
-
-  private boolean isMisplaced(FileRecord file) {
-    List<String> domains = listFailureDomains(file);
-    return Set.copyOf(domains).size() < domains.size() || isOnDecommissioningServer(file);
-  }
-
-  private List<String> listFailureDomains(FileRecord file) {
-    return findInventories(file)
-        .map(inventory -> inventory.getStatus().getFailureDomain())
-        .toList();
-  }
-
-  private boolean isOnDecommissioningServer(FileRecord file) {
-    return findInventories(file)
-        .anyMatch(inventory -> inventory.getStatus().getIsDecommissioning());
-  }
-
-  private boolean hasLostDisk(ReplicaLocation replica) {
-    ServerInventory inventory = inventories.get(replica.getServerName());
-    return inventory == null
-        ? failedDiskServerNames.contains(replica.getServerName())
-        : !FileRecords.isCurrent(replica, inventory.getStatus());
   }
 
   /** Finds the suspects, and returns those whose cached record the inventories do not confirm. */
@@ -494,16 +342,18 @@ final class ReplicaInventory {
                 suspectFileIds.add(fileId);
               }
             });
-    inventories.forEach(
-        (name, inventory) ->
-            inventory
-                .streamIdsExcept(listedIndexesByName.getOrDefault(name, new BitSet()))
-                .forEach(id -> suspectReplicas.add(new UnlistedReplica(name, id))));
+    servers
+        .getInventoriesByName()
+        .forEach(
+            (name, inventory) ->
+                inventory
+                    .streamIdsExcept(listedIndexesByName.getOrDefault(name, new BitSet()))
+                    .forEach(id -> suspectReplicas.add(new UnlistedReplica(name, id))));
     suspectReplicas.forEach(replica -> suspectOwnerIds.addAll(findOwnerIds(replica)));
     var unconfirmedIds = new TreeSet<>(suspectOwnerIds);
     for (Map.Entry<Long, FileRecord> entry : listSuspectFiles()) {
       FileRecord file = entry.getValue();
-      if (file.hasSealedLength() && isContradicted(entry.getKey(), file)) {
+      if (file.hasSealedLength() && servers.isContradicted(entry.getKey(), file)) {
         unconfirmedIds.add(entry.getKey());
       }
     }
@@ -513,42 +363,16 @@ final class ReplicaInventory {
 
   private void markListed(
       Map<String, BitSet> listedIndexesByName, String serverName, long replicaId) {
-    ServerInventory inventory = inventories.get(serverName);
+    ServerInventory inventory = servers.getInventoriesByName().get(serverName);
     int index = inventory == null ? -1 : inventory.findIndex(replicaId);
     if (index >= 0) {
       listedIndexesByName.computeIfAbsent(serverName, _ -> new BitSet()).set(index);
     }
   }
 
-  private boolean isContradicted(long fileId, FileRecord file) {
-    if (!file.hasShards()) {
-      return findHolders(fileId, file).size() < Math.max(1, findInventories(file).count());
-    }
-    ShardHealth health = assessShards(fileId, file);
-    return health.countEquivalentCopies() == 0
-        || health.listServersWithoutIntactShard().stream().anyMatch(inventories::containsKey);
-  }
-
   private List<Map.Entry<Long, FileRecord>> listSuspectFiles() {
     return suspectFileIds.stream()
         .flatMap(id -> Stream.ofNullable(files.findFile(id)).map(file -> Map.entry(id, file)))
         .toList();
-  }
-
-  private Stream<ServerInventory> findInventories(FileRecord file) {
-    return FileRecords.getServerNames(file).stream().map(inventories::get).filter(Objects::nonNull);
-  }
-
-  /** Adds the inventory of {@code server}, unless it fails to respond or its disk has failed. */
-  private CompletableFuture<Void> addInventory(EventLoop loop, RemoteServer server) {
-    return ServerInventory.fetchFrom(loop, server)
-        .thenAccept(
-            inventory -> {
-              if (server.getStatus().filter(FileRecords::hasFailedDisk).isPresent()) {
-                failedDiskServerNames.add(server.getName());
-              } else {
-                inventory.ifPresent(it -> inventories.put(server.getName(), it));
-              }
-            });
   }
 }

@@ -47,7 +47,7 @@ record ShardHealth(ErasureCode code, List<String> serverNames, List<State> state
       } else if (inventory.hasIntactReplica(shardId, code.getShardLength(file.getSealedLength()))) {
         ServerStatus status = inventory.getStatus();
         boolean canStay =
-            ReplicaInventory.keepsReplicas(status) && usedDomains.add(status.getFailureDomain());
+            ServerInventories.keepsReplicas(status) && usedDomains.add(status.getFailureDomain());
         states.add(canStay ? State.HEALTHY : State.MISPLACED);
       } else {
         states.add(inventory.hasReplicaBytes(shardId) ? State.DAMAGED : State.MISSING);

@@ -1,0 +1,134 @@
+package io.regionstore.fileservice.client;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.regionstore.coordination.ProcessContext;
+import io.regionstore.fileservice.RangeRequest;
+import io.regionstore.fileservice.catalog.FileRecords;
+import io.regionstore.fileservice.wire.FileRecord;
+import io.regionstore.fileservice.wire.ReplicaLocation;
+import io.regionstore.runtime.AsyncLoops;
+import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** Reads any range of a sealed file, from its replicas or its shards. */
+final class SealedFileReader {
+  private final Environment environment;
+  private final boolean isMetadata;
+  private final ServerDirectory directory;
+  private final SealedFileCache cache;
+  private final AwaitedServers metadataWaits;
+  private final HedgedReader reader;
+  private final ShardReader shardReader;
+
+  SealedFileReader(
+      ProcessContext context,
+      boolean isMetadata,
+      ServerDirectory directory,
+      SealedFileCache cache,
+      AwaitedServers metadataWaits) {
+    this.environment = context.environment();
+    this.isMetadata = isMetadata;
+    this.directory = directory;
+    this.cache = cache;
+    this.metadataWaits = metadataWaits;
+    this.reader = new HedgedReader(context, directory, cache);
+    this.shardReader = new ShardReader(environment, directory, cache);
+  }
+
+  CompletableFuture<byte[]> read(long fileId, long offset, int length) {
+    return readRange(cache.getFile(fileId), fileId, offset, length)
+        .exceptionallyCompose(
+            failure ->
+                StoreException.getCode(failure) == ErrorCode.CORRUPTED
+                    ? failedFuture(failure)
+                    : FileServiceClient.retryBriefly(
+                        environment,
+                        () -> readRange(reloadIfReachable(fileId), fileId, offset, length)));
+  }
+
+  private CompletableFuture<FileRecord> reloadIfReachable(long fileId) {
+    return cache.reloadFile(fileId).exceptionallyCompose(failure -> cache.getFile(fileId));
+  }
+
+  private CompletableFuture<byte[]> readRange(
+      CompletableFuture<FileRecord> fileRecord, long fileId, long offset, int length) {
+    return fileRecord.thenCompose(
+        file -> {
+          if (!file.hasSealedLength()) {
+            return Futures.fail(
+                ErrorCode.INVALID_ARGUMENT, "fileId=%d is not sealed".formatted(fileId));
+          }
+          if (offset < 0 || length < 0 || offset > file.getSealedLength() - length) {
+            return Futures.fail(
+                ErrorCode.INVALID_ARGUMENT,
+                "offset=%d and length=%d lie outside fileId=%d, which has %d bytes"
+                    .formatted(offset, length, fileId, file.getSealedLength()));
+          }
+          return length > 0 && length <= RangeRequest.MAX_LENGTH
+              ? readFromReplicas(file, new RangeRequest(fileId, offset, length))
+              : readInPieces(file, fileId, offset, new byte[length]);
+        });
+  }
+
+  /** The check names the servers of other unreadable files, but it needs the metadata to run. */
+  private CompletableFuture<byte[]> readFromReplicas(FileRecord file, RangeRequest range) {
+    CompletableFuture<byte[]> content =
+        file.hasShards() ? shardReader.read(file, range) : reader.read(file, range);
+    if (!isMetadata) {
+      return content;
+    }
+    return content.whenComplete(
+        (_, failure) -> {
+          if (failure == null) {
+            metadataWaits.endWait(range.fileId());
+          } else {
+            recordFailedRead(range.fileId(), file);
+          }
+        });
+  }
+
+  private void recordFailedRead(long fileId, FileRecord file) {
+    List<RemoteServer> servers = directory.getServers(file);
+    Set<String> replacedDiskServerNames =
+        file.getReplicasList().stream()
+            .filter(
+                replica ->
+                    directory
+                        .getServer(replica.getServerName())
+                        .getStatus()
+                        .filter(status -> !FileRecords.isCurrent(replica, status))
+                        .isPresent())
+            .map(ReplicaLocation::getServerName)
+            .collect(Collectors.toCollection(TreeSet::new));
+    if (replacedDiskServerNames.size() >= FileRecords.WRITE_QUORUM
+        && servers.stream().allMatch(RemoteServer::isOperational)) {
+      metadataWaits.recordWaitForEarlierDisks(fileId, replacedDiskServerNames);
+    } else {
+      metadataWaits.recordWaitForAbsentServers(fileId, servers);
+    }
+  }
+
+  private CompletableFuture<byte[]> readInPieces(
+      FileRecord file, long fileId, long offset, byte[] content) {
+    ByteBuffer target = ByteBuffer.wrap(content);
+    return AsyncLoops.repeatWhile(
+            environment.getEventLoop(),
+            target::hasRemaining,
+            () -> {
+              int length = Math.min(target.remaining(), RangeRequest.MAX_LENGTH);
+              return readFromReplicas(
+                      file, new RangeRequest(fileId, offset + target.position(), length))
+                  .thenAccept(target::put);
+            })
+        .thenApply(_ -> content);
+  }
+}
