@@ -1,7 +1,7 @@
 package io.regionstore.regionserver;
 
+import static io.regionstore.regionserver.HostEndpoints.replyEmpty;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.regionstore.backup.StorageProvider;
 import io.regionstore.coordination.PolicyRefresher;
@@ -19,14 +19,12 @@ import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.ConfigurationRecord;
 import io.regionstore.protocol.DataMethods;
-import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.HeartbeatRequest;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.LocateResponse;
 import io.regionstore.protocol.NodeMethods;
 import io.regionstore.protocol.OpenRegionsRequest;
 import io.regionstore.protocol.RegionRecord;
-import io.regionstore.protocol.RegisterRequest;
 import io.regionstore.protocol.RequestReport;
 import io.regionstore.protocol.ShardHeartbeat;
 import io.regionstore.protocol.ShardReport;
@@ -34,9 +32,7 @@ import io.regionstore.protocol.ShardStatus;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.region.RegionHost;
 import io.regionstore.region.core.ProcessBudgets;
-import io.regionstore.region.replication.Replicator;
 import io.regionstore.region.replication.SourceClients;
-import io.regionstore.regionserver.traffic.CallAccounting;
 import io.regionstore.regionserver.traffic.RateLimiter;
 import io.regionstore.regionserver.traffic.TableLabels;
 import io.regionstore.regionserver.traffic.TrafficGate;
@@ -50,21 +46,17 @@ import io.regionstore.runtime.MetricSink;
 import io.regionstore.runtime.OutageProbe;
 import io.regionstore.runtime.PeriodicTasks;
 import io.regionstore.runtime.Service;
-import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One shard of a {@link ShardedRegionServer}, which the master treats as a server of its own: a
@@ -72,7 +64,6 @@ import org.slf4j.LoggerFactory;
  * shard forgets its regions and registers as the next.
  */
 public final class RegionServer implements Service {
-  private static final Logger LOGGER = LoggerFactory.getLogger(RegionServer.class);
   private static final Duration DRAIN_CHECK_INTERVAL = Duration.ofMillis(50);
   private static final Duration FILE_CACHE_TRIM_INTERVAL = Duration.ofSeconds(30);
 
@@ -81,26 +72,6 @@ public final class RegionServer implements Service {
 
   /** This many rows read or written in one report warm the JVM up by themselves. */
   private static final int MIN_WARMING_ROW_COUNT = 1_000;
-
-  /** A peer counts as unreachable once its probes have been unsuccessful for this long. */
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
-
-  /** An incarnation of this server. */
-  private sealed interface Membership {}
-
-  private record Unregistered() implements Membership {}
-
-  /** The master has assigned an id, whose log is being created. */
-  private record Joining(long serverId) implements Membership {}
-
-  private record Joined(
-      WriteAheadLog log, RegionHost host, Replicator replicator, OutageProbe barrierProbe)
-      implements Membership {
-    /** Without a quorum of its log's replicas, an incarnation cannot learn of its fence. */
-    boolean mayBeDeposed() {
-      return barrierProbe.hasOutageLongerThan(PROBE_TIMEOUT);
-    }
-  }
 
   private final ProcessContext process;
   private final ProcessBudgets processBudgets;
@@ -113,9 +84,8 @@ public final class RegionServer implements Service {
   private final TrafficGate trafficGate;
   private final OutageProbe coordinationProbe;
   private final OutageProbe masterProbe;
-  private final String addressText;
   private final long startNanos;
-  private Membership membership = new Unregistered();
+  private final ShardMembership membership;
 
   /** The last incarnation whose map has had every schema change, or 0. */
   private long lookupServerId;
@@ -124,8 +94,6 @@ public final class RegionServer implements Service {
 
   private StorageProvider storageProvider = StorageProvider.NONE;
   private SourceClients sourceClients;
-  private boolean isRegistering;
-  private long registrationId;
   private boolean isDraining;
   private volatile boolean isRunningWarmup;
   private boolean isInSlowStart = true;
@@ -153,12 +121,20 @@ public final class RegionServer implements Service {
     this.rateLimiter = rateLimiter;
     this.processBudgets = processBudgets;
     this.process = process;
-    registrationId = process.environment().getRandom().nextLong();
-    addressText = process.address().toString();
+    long registrationId = process.environment().getRandom().nextLong();
     startNanos = getNowNanos();
     fileService = new FileServiceClient(process);
     logService = new ReplicatedLogService(process, fileService);
     master = new MasterConnection(process);
+    membership =
+        new ShardMembership(
+            process,
+            registrationId,
+            master,
+            logService,
+            () -> isDraining,
+            () -> policyRefresher.refreshPolicy(process),
+            this::startIncarnation);
     sourceClients = new SourceClients(process.environment(), process::transport);
     cluster = new ClusterReplica(process.environment(), heartbeatResponder.getMap());
     IntSupplier serverCount = () -> cluster.getMemtableUsage().getServerCount();
@@ -181,74 +157,19 @@ public final class RegionServer implements Service {
     Transport transport = process.transport();
     transport.serve(DataMethods.GET_CLUSTER_INFO, request -> completedFuture(describeCluster()));
     transport.serve(DataMethods.LOCATE, this::locate);
-    serveWithLimits(DataMethods.WRITE, CallAccounting.WRITE, RegionHost::write);
-    serveWithLimits(DataMethods.UPDATE, CallAccounting.UPDATE, RegionHost::update);
-    serveOnHost(DataMethods.DELETE_RANGE, RegionHost::deleteRange);
-    serveOnHost(DataMethods.REPORT_COMPLETED_OPERATIONS, RegionHost::markOperationsCompleted);
-    serveWithLimits(DataMethods.GET, CallAccounting.GET, RegionHost::get);
-    serveWithLimits(DataMethods.SCAN, CallAccounting.SCAN, RegionHost::scan);
-    serveWithLimits(DataMethods.READ_CHANGES, CallAccounting.READ_CHANGES, RegionHost::readChanges);
-    serveWithLimits(DataMethods.MULTI_SCAN, CallAccounting.MULTI_SCAN, RegionHost::scanRanges);
+    new HostEndpoints(process, membership, trafficGate, () -> isDraining).serveMethods();
     if (process.address().shardIndex() == 0) {
       heartbeatResponder.start();
     }
     transport.serve(
         ClusterMethods.REFRESH_POLICY, serverId -> replyEmpty(refreshPolicy(serverId.getValue())));
     transport.serve(ClusterMethods.OPEN_REGIONS, request -> replyEmpty(openRegions(request)));
-    transport.serve(
-        ClusterMethods.RELEASE_REGION,
-        request -> replyEmpty(getHost(request.getServerId()).releaseRegion(request)));
-    transport.serve(
-        ClusterMethods.PREFETCH_REGIONS,
-        request ->
-            replyEmpty(getHost(request.getServerId()).prefetchRegions(request.getRecordsList())));
-    transport.serve(
-        ClusterMethods.HAND_OVER,
-        request -> replyEmpty(getHost(request.getServerId()).acceptRegions(request)));
-    serveOnHost(
-        ClusterMethods.SPLIT_AT_KEY,
-        (host, request) -> replyEmpty(host.splitAtKey(request.getTableId(), request.getKey())));
-    serveOnHost(
-        ClusterMethods.MERGE_HOSTED, (host, request) -> replyEmpty(host.mergeRegions(request)));
-    transport.serve(
-        ClusterMethods.MAINTAIN_TABLE,
-        request -> getHost(request.getServerId()).maintainTable(request));
-    transport.serve(
-        ClusterMethods.GET_REPLICA_REPORTS,
-        request ->
-            getIncarnation(request.getServerId())
-                .replicator
-                .createReports(request.getNeedsCheckpoint()));
-    serveFollowerMethods(transport);
     serveBackupMethods(transport);
-    joinCluster();
+    membership.joinCluster();
     coordinationProbe.startProbing(
         () -> !isDraining, new MasterRegistry(process.coordinationStore())::read);
     masterProbe.startProbing(() -> !isDraining, master::probe);
     return Futures.completedVoid();
-  }
-
-  private void serveFollowerMethods(Transport transport) {
-    transport.serve(
-        ClusterMethods.SET_FOLLOWERS,
-        request -> {
-          getHost(request.getServerId()).getShipper().setFollowers(request.getFollowersList());
-          return completedFuture(Empty.getDefaultInstance());
-        });
-    transport.serve(
-        ClusterMethods.SHIP_ROWS,
-        request -> {
-          if (isDraining) {
-            return Futures.fail(ErrorCode.UNAVAILABLE, process.name() + " is draining");
-          }
-          getHost(request.getServerId()).getFollower().addRows(request);
-          return completedFuture(Empty.getDefaultInstance());
-        });
-    transport.serve(
-        ClusterMethods.PREPARE_TAKEOVER,
-        request ->
-            completedFuture(
-                getHost(request.getServerId()).getFollower().prepareTakeover(request.getLogId())));
   }
 
   private void serveBackupMethods(Transport transport) {
@@ -280,11 +201,12 @@ public final class RegionServer implements Service {
     return Futures.sleep(process.environment().getEventLoop(), DRAIN_CHECK_INTERVAL)
         .thenCompose(
             _ -> {
-              if (membership instanceof Joined joined) {
-                if (!joined.host.reportRegions().isEmpty()) {
+              Incarnation incarnation = membership.findIncarnation();
+              if (incarnation != null) {
+                if (!incarnation.host().reportRegions().isEmpty()) {
                   return stop();
                 }
-                joined.host.close();
+                incarnation.host().close();
               }
               fileService.close();
               return Futures.completedVoid();
@@ -339,7 +261,8 @@ public final class RegionServer implements Service {
     if (isDraining) {
       return Optional.of("it is draining");
     }
-    if (membership instanceof Joined joined && joined.mayBeDeposed()) {
+    Incarnation incarnation = membership.findIncarnation();
+    if (incarnation != null && incarnation.mayBeDeposed()) {
       return Optional.of("it reaches no quorum of its log's file servers");
     }
     if (!hasJoined()) {
@@ -356,7 +279,7 @@ public final class RegionServer implements Service {
   }
 
   private boolean hasJoined() {
-    return membership instanceof Joined && cluster.hasMap();
+    return membership.findIncarnation() != null && cluster.hasMap();
   }
 
   @Override
@@ -366,9 +289,8 @@ public final class RegionServer implements Service {
 
   @Override
   public boolean hasUnreachableRegions() {
-    return hasInvalidCertificate()
-        && membership instanceof Joined joined
-        && joined.host.hasOwnedRegions();
+    Incarnation incarnation = membership.findIncarnation();
+    return hasInvalidCertificate() && incarnation != null && incarnation.host().hasOwnedRegions();
   }
 
   @Override
@@ -378,8 +300,9 @@ public final class RegionServer implements Service {
 
   @Override
   public void reportMetrics(MetricSink sink) {
-    if (membership instanceof Joined joined) {
-      joined.host.reportMetrics(sink);
+    Incarnation incarnation = membership.findIncarnation();
+    if (incarnation != null) {
+      incarnation.host().reportMetrics(sink);
     }
     trafficGate.reportMetrics(sink);
     sink.addGauge(
@@ -387,80 +310,40 @@ public final class RegionServer implements Service {
   }
 
   private void trimFileCache() {
-    if (membership instanceof Joined joined) {
-      fileService.retainCachedFiles(joined.host.listFileIds());
+    Incarnation incarnation = membership.findIncarnation();
+    if (incarnation != null) {
+      fileService.retainCachedFiles(incarnation.host().listFileIds());
     }
-  }
-
-  private void joinCluster() {
-    membership = new Unregistered();
-    if (!isDraining) {
-      Futures.logFailure(
-          Futures.retry(process.environment(), failure -> !isDraining, this::createIncarnation)
-              .thenAccept(this::startHost),
-          "Joining the cluster");
-    }
-  }
-
-  private CompletableFuture<WriteAheadLog> createIncarnation() {
-    membership = new Unregistered();
-    RegisterRequest request =
-        RegisterRequest.newBuilder()
-            .setName(process.name())
-            .setAddress(addressText)
-            .setShardIndex(process.address().shardIndex())
-            .setRequestId(registrationId)
-            .build();
-    isRegistering = true;
-    return master
-        .call(ClusterMethods.REGISTER, request)
-        .whenComplete((response, failure) -> isRegistering = false)
-        .thenCompose(
-            response -> {
-              membership = new Joining(response.getServerId());
-              registrationId++;
-              // No change of rights before the registration has waited for this incarnation.
-              return policyRefresher
-                  .refreshPolicy(process)
-                  .thenCompose(_ -> logService.createLog(response.getServerId()));
-            });
   }
 
   private CompletableFuture<Void> refreshPolicy(long serverId) {
-    var _ = getIncarnation(serverId); // Another process at the same address must not confirm.
+    var _ =
+        membership.getIncarnation(
+            serverId); // Another process at the same address must not confirm.
     return policyRefresher.refreshPolicy(process);
   }
 
-  private void startHost(WriteAheadLog log) {
-    LOGGER.info("Joined the cluster as incarnation {}", log.getLogId());
+  private Incarnation startIncarnation(WriteAheadLog log) {
     var barrierProbe = new OutageProbe(process.environment().getEventLoop());
     barrierProbe.startProbing(() -> !log.awaitFenced().isDone(), log::awaitReadBarrier);
     var host =
         new RegionHost(process, processBudgets, log, logService, fileService, master, cluster);
-    membership = new Joined(log, host, host.startReplicator(sourceClients), barrierProbe);
-    Futures.logFailure(
-        log.awaitFenced()
-            .thenRun(
-                () -> {
-                  LOGGER.info("The log of incarnation {} is fenced or closed", log.getLogId());
-                  joinCluster();
-                }),
-        "Rejoining the cluster");
+    return new Incarnation(log, host, host.startReplicator(sourceClients), barrierProbe);
   }
 
   private ShardStatus.Builder respondToHeartbeat(HeartbeatRequest request, ShardHeartbeat shard) {
-    ShardStatus.Incarnation state = getIncarnationState(shard.getServerId());
+    ShardStatus.Incarnation state = membership.getIncarnationState(shard.getServerId());
     if (state != ShardStatus.Incarnation.JOINED) {
       return ShardStatus.newBuilder().setIncarnation(state);
     }
-    Joined incarnation = getIncarnation(shard.getServerId());
+    Incarnation incarnation = membership.getIncarnation(shard.getServerId());
     master.observeMaster(request.getMasterTerm(), request.getMasterAddress());
     long previousMapVersion = cluster.getMapVersion(request.getMasterTerm());
     cluster.applyHeartbeat(request, shard);
     isInSlowStart &= shard.getIsInSlowStart();
     long mapVersion = cluster.getMapVersion(request.getMasterTerm());
     if (mapVersion != previousMapVersion) {
-      incarnation.host.closeDroppedTables();
+      incarnation.host().closeDroppedTables();
       trafficGate.removeDroppedTables();
     }
     if (shard.getIsJoined()
@@ -469,24 +352,28 @@ public final class RegionServer implements Service {
       lookupServerId = shard.getServerId();
     }
     ShardStatus.Builder status = createStatus(incarnation).setMapVersion(mapVersion);
-    return shard.getIsReportRequested() ? status.setReport(createReport(incarnation.host)) : status;
+    return shard.getIsReportRequested()
+        ? status.setReport(createReport(incarnation.host()))
+        : status;
   }
 
-  private ShardStatus.Builder createStatus(Joined incarnation) {
-    long graceMillis = incarnation.host.reportGracePeriod().toMillis();
+  private ShardStatus.Builder createStatus(Incarnation incarnation) {
+    long graceMillis = incarnation.host().reportGracePeriod().toMillis();
     boolean isNewProcess = getNowNanos() - startNanos < NEW_PROCESS_TIME.toNanos();
     return ShardStatus.newBuilder()
         .setIncarnation(ShardStatus.Incarnation.JOINED)
         .setLogStallMillis(
             Math.clamp(
-                incarnation.log.getStallDuration().toMillis() - graceMillis, 0, Integer.MAX_VALUE))
+                incarnation.log().getStallDuration().toMillis() - graceMillis,
+                0,
+                Integer.MAX_VALUE))
         .setTimeoutExtensionMillis((int) graceMillis)
-        .setMemtableBytes(incarnation.host.getUnflushedBytes())
+        .setMemtableBytes(incarnation.host().getUnflushedBytes())
         .setIsDraining(isDraining)
         .setIsDisconnected(
             !isDraining
-                && (coordinationProbe.hasOutageLongerThan(PROBE_TIMEOUT)
-                    || masterProbe.hasOutageLongerThan(PROBE_TIMEOUT)))
+                && (coordinationProbe.hasOutageLongerThan(Incarnation.PROBE_TIMEOUT)
+                    || masterProbe.hasOutageLongerThan(Incarnation.PROBE_TIMEOUT)))
         .setHasInvalidCertificate(hasInvalidCertificate())
         .setIsNewProcess(isNewProcess)
         .setIsWarmingUp(isRunningWarmup && isNewProcess)
@@ -513,7 +400,7 @@ public final class RegionServer implements Service {
   }
 
   private CompletableFuture<Void> openRegions(OpenRegionsRequest request) {
-    RegionHost host = getHost(request.getServerId());
+    RegionHost host = membership.getHost(request.getServerId());
     request.getFencedLogsList().forEach(logService::importFencedLog);
     Map<Boolean, List<RegionRecord>> recordsBySchemaPresence =
         request.getRecordsList().stream()
@@ -543,10 +430,11 @@ public final class RegionServer implements Service {
   private CompletableFuture<LocateResponse> locate(LocateRequest request) {
     // A fenced server may have outdated rights, so the master checks them again.
     var masterMethod = DataMethods.LOCATE.withCaller(CurrentCaller.getCaller().identity());
-    return membership instanceof Joined joined
-            && joined.log.getLogId() == lookupServerId
-            && !joined.mayBeDeposed()
-        ? joined.log.awaitReadBarrier().thenCompose(_ -> locateInMap(request, masterMethod))
+    Incarnation incarnation = membership.findIncarnation();
+    return incarnation != null
+            && incarnation.log().getLogId() == lookupServerId
+            && !incarnation.mayBeDeposed()
+        ? incarnation.log().awaitReadBarrier().thenCompose(_ -> locateInMap(request, masterMethod))
         : master.call(masterMethod, request);
   }
 
@@ -564,69 +452,7 @@ public final class RegionServer implements Service {
     return cluster.getClusterInfo().toBuilder().setMasterAddress(master.getMasterAddress()).build();
   }
 
-  /** Returns the present incarnation, or throws unless that is {@code serverId} and has joined. */
-  private Joined getIncarnation(long serverId) {
-    return switch (getIncarnationState(serverId)) {
-      case JOINED -> (Joined) membership;
-      case JOINING -> throw createJoiningException();
-      default ->
-          throw new StoreException(
-              ErrorCode.NOT_FOUND, "this server is not incarnation " + serverId);
-    };
-  }
-
-  private ShardStatus.Incarnation getIncarnationState(long serverId) {
-    return switch (membership) {
-      case Joined joined when joined.log.getLogId() == serverId -> ShardStatus.Incarnation.JOINED;
-      case Joining(long joiningId) when joiningId == serverId -> ShardStatus.Incarnation.JOINING;
-      // A heartbeat can overtake the response to the registration.
-      case Unregistered _ when isRegistering -> ShardStatus.Incarnation.JOINING;
-      default -> ShardStatus.Incarnation.ENDED;
-    };
-  }
-
-  private RegionHost getHost(long serverId) {
-    return getIncarnation(serverId).host;
-  }
-
-  private <Q, R> void serveWithLimits(
-      RpcMethod<Q, R> method,
-      CallAccounting<Q, R> accounting,
-      BiFunction<RegionHost, Q, CompletableFuture<R>> handler) {
-    serveOnHost(
-        method,
-        (host, call) ->
-            trafficGate.admitCall(accounting, call, admitted -> handler.apply(host, admitted)));
-  }
-
-  private <Q, R> void serveOnHost(
-      RpcMethod<Q, R> method, BiFunction<RegionHost, Q, CompletableFuture<R>> handler) {
-    process
-        .transport()
-        .serve(
-            method,
-            request ->
-                switch (membership) {
-                  // Unlike a rejection for overload, this failure makes a client look the location
-                  // up.
-                  case Joined joined when joined.mayBeDeposed() ->
-                      Futures.fail(
-                          ErrorCode.UNAVAILABLE,
-                          process.name() + " reaches no quorum of its log's file servers");
-                  case Joined joined -> handler.apply(joined.host, request);
-                  default -> failedFuture(createJoiningException());
-                });
-  }
-
   private long getNowNanos() {
     return process.environment().getEventLoop().getMonotonicNanos();
-  }
-
-  private StoreException createJoiningException() {
-    return new StoreException(ErrorCode.UNAVAILABLE, process.name() + " is joining the cluster");
-  }
-
-  private static CompletableFuture<Empty> replyEmpty(CompletableFuture<Void> operation) {
-    return operation.thenApply(_ -> Empty.getDefaultInstance());
   }
 }
