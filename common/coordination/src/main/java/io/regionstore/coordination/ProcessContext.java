@@ -39,11 +39,6 @@ public record ProcessContext(
         name, address, settings, environment, transport, coordinationStore, newFeatures);
   }
 
-  public ProcessContext withTransport(Transport newTransport) {
-    return new ProcessContext(
-        name, address, settings, environment, newTransport, coordinationStore, features);
-  }
-
   public ProcessContext withSettings(Settings newSettings) {
     return new ProcessContext(
         name, address, newSettings, environment, transport, coordinationStore, features);

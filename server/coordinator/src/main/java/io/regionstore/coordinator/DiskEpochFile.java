@@ -200,10 +200,6 @@ final class DiskEpochFile {
         });
   }
 
-  CompletableFuture<Void> releasePin() {
-    return updateRecord(DiskEpochRecord.Builder::clearPin);
-  }
-
   /** Idempotent. */
   CompletableFuture<Void> declareLost(int memberIndex) {
     return updateRecord(

@@ -82,8 +82,17 @@ final class HostFixture {
               fileService,
               metadata.createCommitter(context.environment().getEventLoop()),
               metadata);
-      context.transport().serve(ClusterMethods.PREFETCH_REGIONS, request -> host.prefetchRegions(request.getRecordsList()).thenApply(_ -> Empty.getDefaultInstance()));
-context.transport().serve(ClusterMethods.HAND_OVER,
+      context
+          .transport()
+          .serve(
+              ClusterMethods.PREFETCH_REGIONS,
+              request ->
+                  host.prefetchRegions(request.getRecordsList())
+                      .thenApply(_ -> Empty.getDefaultInstance()));
+      context
+          .transport()
+          .serve(
+              ClusterMethods.HAND_OVER,
               request -> host.acceptRegions(request).thenApply(_ -> Empty.getDefaultInstance()));
     }
 

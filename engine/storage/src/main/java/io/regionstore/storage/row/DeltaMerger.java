@@ -147,11 +147,6 @@ public final class DeltaMerger implements ValueSink {
     return ruleCombiner;
   }
 
-  /** Replaces the combiner, so that a merger of one row uses the cache of earlier rows. */
-  void setRuleCombiner(RetiredRuleCombiner newRuleCombiner) {
-    ruleCombiner = newRuleCombiner;
-  }
-
   /** Returns the readers of the deltas from {@code startIndex} on, newest first. */
   List<DeltaReader> listReaders(int startIndex) {
     return Arrays.asList(readers).subList(startIndex, readerCount);

@@ -12,6 +12,8 @@ import io.regionstore.client.Row;
 import io.regionstore.client.Scan;
 import io.regionstore.client.Selection;
 import io.regionstore.client.TableDefinition;
+import io.regionstore.coordination.StoredMessages;
+import io.regionstore.master.store.MetadataRow;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.DataMethods;
@@ -131,6 +133,16 @@ public final class ScriptedCluster {
                 AdminMethods.DESCRIBE_TABLE,
                 request,
                 TIMEOUT));
+  }
+
+  public List<MetadataRow> readMetadataRows() {
+    return await(createClient().getAsyncTable(DataMethods.METADATA_TABLE_NAME).scanToList(Scan.ALL))
+        .stream()
+        .map(
+            row ->
+                StoredMessages.parse(
+                    MetadataRow.parser(), row.getCells().getFirst().value(), "a row"))
+        .toList();
   }
 
   public List<RegionInfo> listRegions() {

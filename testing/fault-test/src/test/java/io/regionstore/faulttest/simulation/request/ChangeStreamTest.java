@@ -13,14 +13,10 @@ import io.regionstore.client.ChangeReader;
 import io.regionstore.client.ChangeToken;
 import io.regionstore.client.InvalidRequestException;
 import io.regionstore.client.RowMutation;
-import io.regionstore.client.Scan;
 import io.regionstore.client.TableChange;
-import io.regionstore.coordination.StoredMessages;
 import io.regionstore.faulttest.simulation.GarbageInspector;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
-import io.regionstore.master.store.MetadataRow;
-import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Limits;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -244,17 +240,7 @@ class ChangeStreamTest {
   }
 
   private int countChangeFiles() {
-    return script
-        .await(
-            script
-                .createClient()
-                .getAsyncTable(DataMethods.METADATA_TABLE_NAME)
-                .scanToList(Scan.ALL))
-        .stream()
-        .map(
-            row ->
-                StoredMessages.parse(
-                    MetadataRow.parser(), row.getCells().getFirst().value(), "a row"))
+    return script.readMetadataRows().stream()
         .mapToInt(row -> row.getRegion().getChangeHistory().getFilesCount())
         .sum();
   }

@@ -12,12 +12,9 @@ import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
 import io.regionstore.client.Selection;
 import io.regionstore.client.TableChange;
-import io.regionstore.coordination.StoredMessages;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
 import io.regionstore.faulttest.simulation.SimulatedCluster;
-import io.regionstore.master.store.MetadataRow;
-import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.PromoteReplicaRequest;
@@ -369,17 +366,7 @@ class ReplicationTest {
   }
 
   private int countSegments() {
-    return target
-        .await(
-            target
-                .createClient()
-                .getAsyncTable(DataMethods.METADATA_TABLE_NAME)
-                .scanToList(Scan.ALL))
-        .stream()
-        .map(
-            row ->
-                StoredMessages.parse(
-                    MetadataRow.parser(), row.getCells().getFirst().value(), "a row"))
+    return target.readMetadataRows().stream()
         .mapToInt(row -> row.getRegion().getReplicaSegmentsCount())
         .sum();
   }

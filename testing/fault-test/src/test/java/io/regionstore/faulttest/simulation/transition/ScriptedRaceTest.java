@@ -9,7 +9,6 @@ import io.regionstore.client.AsyncTable;
 import io.regionstore.client.RegionInfo;
 import io.regionstore.client.Row;
 import io.regionstore.client.Scan;
-import io.regionstore.coordination.StoredMessages;
 import io.regionstore.faulttest.simulation.GarbageInspector;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
@@ -345,17 +344,7 @@ class ScriptedRaceTest {
   }
 
   private RegionRecord readRegionRecord() {
-    return script
-        .await(
-            script
-                .createClient()
-                .getAsyncTable(DataMethods.METADATA_TABLE_NAME)
-                .scanToList(Scan.ALL))
-        .stream()
-        .map(
-            row ->
-                StoredMessages.parse(
-                    MetadataRow.parser(), row.getCells().getFirst().value(), "a row"))
+    return script.readMetadataRows().stream()
         .filter(MetadataRow::hasRegion)
         .findFirst()
         .orElseThrow()
