@@ -11,7 +11,7 @@ public final class CoordinatorSettings {
       new Setting<>(
           "coordinators",
           "",
-          "The `server.address` of each of the 3 or 5 coordinators, as `HOST:PORT,...` in the same order on every process.",
+          "The client addresses of the 3 or 5 coordinators, as `HOST:PORT,...` in the same order on every process. Each is a coordinator's `server.address`.",
           Address::parseList);
 
   /**
