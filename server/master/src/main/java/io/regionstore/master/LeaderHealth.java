@@ -1,5 +1,6 @@
 package io.regionstore.master;
 
+import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.fileservice.client.RemoteServer;
 import io.regionstore.fileservice.client.ServerDirectory;
 import io.regionstore.master.membership.ServerMonitor;
@@ -8,6 +9,7 @@ import io.regionstore.master.store.MetadataRegion;
 import io.regionstore.master.store.WatchRequest;
 import io.regionstore.master.term.MasterSettings;
 import io.regionstore.master.term.MasterTerm;
+import io.regionstore.metadata.MasterRegistry;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -17,8 +19,8 @@ import java.util.Set;
 
 /**
  * Decides whether the active master should resign. As for a region server, a fault counts only with
- * evidence that a successor would not have it: while the master's log or a fence waits for file
- * servers, the master and its standbys all probe them, and compare the results.
+ * evidence that a successor would not have it: while the master's log or a fence waits, the master
+ * and its standbys all probe the file servers and the coordinators, and compare the results.
  */
 final class LeaderHealth {
   /**
@@ -33,6 +35,9 @@ final class LeaderHealth {
   /** At the end of an outage, either side's probes can succeed first. */
   private static final int MIN_STANDBY_LEAD_CHECK_COUNT = 2;
 
+  /** The master's reads may fail for some checks longer than a standby's after an election. */
+  private static final int MIN_COORDINATOR_LEAD_REPORT_COUNT = 5;
+
   private final MasterTerm term;
   private final ServerDirectory fileServers;
   private final MetadataRegion metadataRegion;
@@ -41,6 +46,9 @@ final class LeaderHealth {
   private final Duration failureTimeout;
   private final Map<Set<String>, Long> receiveNanosByReachedNames = new HashMap<>();
   private int standbyLeadCheckCount;
+
+  /** The standbys' successful reads from the coordinators since this master's last one. */
+  private int coordinatorLeadReportCount;
 
   LeaderHealth(
       MasterTerm term,
@@ -59,12 +67,17 @@ final class LeaderHealth {
   }
 
   boolean isWaitingForFileServers() {
-    return isLogWaiting() || recovery.getOldestFenceAge().compareTo(failureTimeout) > 0;
+    return isLogWaiting()
+        || recovery.getOldestFenceAge().compareTo(failureTimeout.dividedBy(4)) > 0;
   }
 
   void recordStandbyReport(WatchRequest request) {
     receiveNanosByReachedNames.put(
         Set.copyOf(request.getOperationalFileServerNamesList()), term.getNowNanos());
+    if (request.getHasReachedCoordinators()
+        && request.getOperationalFileServerNamesCount() >= FileRecords.WRITE_QUORUM) {
+      coordinatorLeadReportCount++;
+    }
   }
 
   /**
@@ -86,6 +99,9 @@ final class LeaderHealth {
         && (logStall.compareTo(timeout) > 0
             || recovery.getOldestFenceAge().compareTo(longTimeout) > 0)) {
       return Optional.of("it waits for file servers that a standby reaches");
+    }
+    if (coordinatorLeadReportCount >= MIN_COORDINATOR_LEAD_REPORT_COUNT) {
+      return Optional.of("it waits for coordinators that a standby reaches");
     }
     if (logStall.compareTo(longTimeout) > 0
         && fileServers.getServers().stream().noneMatch(RemoteServer::hasSlowDisk)
@@ -116,8 +132,13 @@ final class LeaderHealth {
         .removeIf(it -> term.getNowNanos() - it > failureTimeout.toNanos() / 2);
     if (!isWaitingForFileServers()) {
       standbyLeadCheckCount = 0;
+      coordinatorLeadReportCount = 0;
       return;
     }
+    var _ =
+        new MasterRegistry(term.getContext().coordinationStore())
+            .read()
+            .thenRun(() -> coordinatorLeadReportCount = 0);
     fileServers
         .getServers()
         .forEach(it -> term.runInBackground(it.probeStatus(), "probing " + it.getName()));

@@ -67,6 +67,7 @@ final class LeaderWatch {
   private long activeResponseCount;
   private int silentServerCount;
   private boolean isLeaderWaitingForFileServers;
+  private boolean hasReachedCoordinators;
   private boolean isClusterBusy;
   private boolean hasRejectedProbe;
   private boolean needsSuccessor;
@@ -109,6 +110,7 @@ final class LeaderWatch {
       reportIfFailed();
     } else if (isLeaderWaitingForFileServers) {
       probes.probeFileServers();
+      var _ = readMasterRecord().thenRun(() -> hasReachedCoordinators = true);
     } else {
       probes.forgetFileServerProbes();
     }
@@ -125,7 +127,9 @@ final class LeaderWatch {
     WatchRequest request =
         WatchRequest.newBuilder()
             .addAllOperationalFileServerNames(probes.listReachedFileServerNames())
+            .setHasReachedCoordinators(hasReachedCoordinators)
             .build();
+    hasReachedCoordinators = false;
     Futures.handleOutcome(
         callLeader(MasterElection.WATCH_MASTER, request),
         this::processResponse,
@@ -185,8 +189,7 @@ final class LeaderWatch {
   private void reportIfFailed() {
     if (hasLeaderFailed() && coordinatorCheck.isDone() && !failed.isDone()) {
       coordinatorCheck =
-          new MasterRegistry(context.coordinationStore())
-              .read()
+          readMasterRecord()
               .thenRun(
                   () -> {
                     if (hasLeaderFailed()) {
@@ -194,6 +197,10 @@ final class LeaderWatch {
                     }
                   });
     }
+  }
+
+  private CompletableFuture<?> readMasterRecord() {
+    return new MasterRegistry(context.coordinationStore()).read();
   }
 
   private boolean hasLeaderFailed() {

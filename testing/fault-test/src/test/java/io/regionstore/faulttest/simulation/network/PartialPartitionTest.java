@@ -130,6 +130,35 @@ class PartialPartitionTest {
     assertThat(script.get("a")).contains("value");
   }
 
+  @Test
+  void masterResignsIfItsFenceWaitsForCoordinatorsThatStandbyReaches() {
+    script.put("a", "value");
+    Node master = script.cluster.getActiveMaster();
+    script.simulation.getCoordination().partition(master.getAddress());
+    long startNanos = script.simulation.getNowNanos();
+
+    owner.getProcess().kill();
+
+    assertThat(script.get("a")).contains("value");
+    assertThat(Duration.ofNanos(script.simulation.getNowNanos() - startNanos))
+        .isLessThan(Duration.ofMillis(1500));
+  }
+
+  @Test
+  void keepsMasterWhoseFenceWaitsDuringOutageOfAllCoordinators() {
+    script.put("a", "value");
+    Node master = script.cluster.getActiveMaster();
+    script.simulation.getCoordination().setAvailable(false);
+    owner.getProcess().kill();
+    script.simulation.runFor(Duration.ofSeconds(5));
+
+    script.simulation.getCoordination().healAll();
+
+    assertThat(script.get("a")).contains("value");
+    script.simulation.runFor(Duration.ofSeconds(2));
+    assertThat(script.cluster.getActiveMaster()).isEqualTo(master);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void masterResignsIfItLosesRegionServersInTurn(boolean isLastServerKilled) {
