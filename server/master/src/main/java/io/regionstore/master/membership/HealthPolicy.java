@@ -75,9 +75,13 @@ final class HealthPolicy {
 
   /**
    * Returns the factor on the failure timeout of a suspect among {@code addresses}. If half of the
-   * others are suspect too, the fault is more likely the observer's, or an overload of all.
+   * others are suspect too, the fault is more likely the observer's, or an overload of all. The
+   * only process has no successor, so its fence would just add a replay to its pause.
    */
   static double computeTimeoutFactor(FailureDetector detector, Collection<Address> addresses) {
+    if (addresses.size() == 1) {
+      return MAX_TIMEOUT_FACTOR;
+    }
     long otherSuspectCount = addresses.stream().filter(detector::isSuspect).count() - 1;
     double suspectShare = (double) otherSuspectCount / Math.max(1, addresses.size() - 1);
     return suspectShare < 0.5

@@ -316,6 +316,21 @@ class HealthPolicyTest {
   }
 
   @Test
+  void fencesOnlyServerOnceAnotherHasJoined() {
+    otherServers.forEach(SimulatedProcess::kill);
+    runForMillis(6_000);
+    Address address = server.getAddress();
+    server.pause();
+    runForMillis(3_000);
+    assertThat(cluster.listMetadataRows())
+        .anyMatch(row -> row.getServer().getAddress().equals(address.toString()));
+
+    cluster.start("server-9", new Address("10.9.9.9", address.port()));
+
+    assertThat(measureMillisUntil(Failpoint.TAKEOVER_LOG_FENCED)).isLessThan(1_000);
+  }
+
+  @Test
   void discountsPauseOfAllProcesses() {
     long firstTerm = cluster.getMasterRecord().getTerm();
     server.pause();
