@@ -53,6 +53,20 @@ public interface AsyncTable {
   }
 
   /**
+   * Adds the rows of {@code file} without the log, atomically in each region. They follow every
+   * write that was acknowledged before the call. Cells without a timestamp get the time at which
+   * their region receives the file.
+   *
+   * <p>Loading a file again skips the keys that it has been applied to, as long as their region has
+   * had fewer than 64 other loads since. So repeat the call after an {@link
+   * OutcomeUnknownException}.
+   *
+   * <p>A file with an invalid row, and a table with a change stream or a replica, cause an {@link
+   * InvalidRequestException}, and nothing changes.
+   */
+  CompletableFuture<Void> load(LoadFile file);
+
+  /**
    * Deletes the rows in [startKey, endKey), at a cost per region and not per row. An empty key is
    * unbounded, so two empty keys delete every row.
    *

@@ -48,6 +48,10 @@ public final class Table {
     caller.awaitWrite(() -> table.deleteRow(key));
   }
 
+  public void load(LoadFile file) {
+    caller.awaitWrite(() -> table.load(file));
+  }
+
   public void deleteRange(byte[] startKey, byte[] endKey) {
     caller.awaitWrite(() -> table.deleteRange(startKey, endKey));
   }

@@ -15,6 +15,7 @@ import io.regionstore.client.ChangeStreamPage;
 import io.regionstore.client.ChangeToken;
 import io.regionstore.client.Condition;
 import io.regionstore.client.InvalidRequestException;
+import io.regionstore.client.LoadFile;
 import io.regionstore.client.PageReader;
 import io.regionstore.client.RequestRefusedException;
 import io.regionstore.client.Row;
@@ -45,6 +46,7 @@ import io.regionstore.client.internal.scan.ScanCursor;
 import io.regionstore.client.internal.scan.TableReader;
 import io.regionstore.client.internal.write.BatchWrite;
 import io.regionstore.client.internal.write.BufferedBulkWriter;
+import io.regionstore.client.internal.write.FileLoad;
 import io.regionstore.client.internal.write.RangeDeletion;
 import io.regionstore.client.internal.write.TableWriter;
 import io.regionstore.client.internal.write.UpdateOperation;
@@ -143,6 +145,13 @@ final class DefaultAsyncTable implements AsyncTable {
               Arguments.OPERATION_OVERHEAD_BYTES,
               scope -> RangeDeletion.start(router, range, scope));
         });
+  }
+
+  @Override
+  public CompletableFuture<Void> load(LoadFile file) {
+    return submitOperation(
+        file.getContent().getBytes().length,
+        scope -> FileLoad.start(router, file.getContent(), scope));
   }
 
   @Override

@@ -74,6 +74,14 @@ public final class DataMethods {
   public static final RpcMethod<ReadChangesRequest, ReadChangesResponse> READ_CHANGES =
       defineMethod(10, "ReadChanges", ReadChangesRequest.parser(), ReadChangesResponse.parser());
 
+  public static final RpcMethod<LoadRequest, LoadResponse> LOAD =
+      new RpcMethod<>(
+          11,
+          "Load",
+          TrafficClass.BULK,
+          Codec.forProtobuf(LoadRequest.parser()),
+          Codec.forProtobuf(LoadResponse.parser()));
+
   private static final int MAX_METHOD_ID = 99;
 
   private DataMethods() {}

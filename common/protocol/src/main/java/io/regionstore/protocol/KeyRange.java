@@ -42,6 +42,10 @@ public record KeyRange(ByteString start, ByteString end) {
     return new KeyRange(tombstone.getStartKey(), tombstone.getEndKey());
   }
 
+  public static KeyRange of(LoadedRange loaded) {
+    return new KeyRange(loaded.getStartKey(), loaded.getEndKey());
+  }
+
   public static KeyRange of(ChangeCursor cursor) {
     return new KeyRange(cursor.getStartKey(), cursor.getEndKey());
   }

@@ -23,7 +23,7 @@ public final class TimestampExemptions {
     return TimestampUnit.NANOSECONDS.isProbableUnitOf(-timestamp);
   }
 
-  private static long encodeTimestamp(long timestamp) {
+  public static long encodeTimestamp(long timestamp) {
     return TimestampUnit.NANOSECONDS.isProbableUnitOf(timestamp) ? -timestamp : timestamp;
   }
 

@@ -25,7 +25,10 @@ public enum Feature {
   /** Positions in log entries, and change files in region records. */
   CHANGE_STREAMS(3),
   /** Sources and targets in schemas, and replicas' checkpoints in region records. */
-  REPLICATION(3);
+  REPLICATION(3),
+
+  /** Loaded ranges in region records. */
+  BULK_LOAD(4);
 
   /** The level of a cluster that release 0.3.0 or an earlier one has created. */
   public static final int BASE_LEVEL = 1;

@@ -18,6 +18,7 @@ import io.regionstore.protocol.DropReplicationRequest;
 import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.ListSnapshotsRequest;
+import io.regionstore.protocol.LoadRequest;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.MultiScanRequest;
 import io.regionstore.protocol.OperatorMethods;
@@ -71,6 +72,7 @@ final class ClientGuard implements CallGuard {
           requireById(DataMethods.MULTI_SCAN, MultiScanRequest::getTableId, Right.READ),
           requireById(DataMethods.READ_CHANGES, ReadChangesRequest::getTableId, Right.READ),
           requireById(DataMethods.WRITE, WriteRequest::tableId, Right.WRITE),
+          requireById(DataMethods.LOAD, LoadRequest::getTableId, Right.WRITE),
           requireById(DataMethods.DELETE_RANGE, DeleteRangeRequest::getTableId, Right.ADMIN),
           requireById(
               DataMethods.REPORT_COMPLETED_OPERATIONS,

@@ -20,6 +20,7 @@ import io.regionstore.protocol.DeleteRangeRequest;
 import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.GetRequest;
+import io.regionstore.protocol.LoadRequest;
 import io.regionstore.protocol.MultiScanRequest;
 import io.regionstore.protocol.OperatorMethods;
 import io.regionstore.protocol.ReadChangesRequest;
@@ -269,12 +270,21 @@ class AccessControlTest {
   }
 
   @Test
+  void loadRequiresWriteRight() {
+    grantRight("first", Right.READ);
+    assertThat(findDenial(DataMethods.LOAD, LoadRequest.newBuilder().setTableId(1).build()))
+        .isEqualTo(ErrorCode.PERMISSION_DENIED);
+  }
+
+  @Test
   void readAndWriteAreIndependentAndUpdateRequiresBoth() {
     var write = new WriteRequest(1, 1, new byte[0], 0);
     UpdateRequest update = UpdateRequest.newBuilder().setTableId(1).build();
     grantRight("first", Right.WRITE);
     assertThat(findDenial(DataMethods.WRITE, write)).isNull();
     assertThat(findDenial(DataMethods.GET, createGet(1))).isEqualTo(ErrorCode.PERMISSION_DENIED);
+    assertThat(findDenial(DataMethods.LOAD, LoadRequest.newBuilder().setTableId(1).build()))
+        .isNull();
     assertThat(
             findDenial(DataMethods.MULTI_SCAN, MultiScanRequest.newBuilder().setTableId(1).build()))
         .isEqualTo(ErrorCode.PERMISSION_DENIED);

@@ -2,6 +2,7 @@ package io.regionstore.storage;
 
 import static io.regionstore.protocol.FileReferences.sumSizes;
 
+import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.JobOutput;
@@ -14,6 +15,7 @@ import io.regionstore.storage.file.FileHistory;
 import io.regionstore.storage.job.CompactionPacer;
 import io.regionstore.storage.job.DeduplicationRecordSplitter;
 import io.regionstore.storage.job.MergeJob;
+import io.regionstore.storage.job.SortedRowCursor;
 import io.regionstore.storage.policy.CompactionPolicy;
 import io.regionstore.storage.policy.FileSizePolicy;
 import io.regionstore.storage.policy.ReclaimPolicy;
@@ -170,6 +172,34 @@ final class CompactionRunner {
         });
   }
 
+  /** A load has the pace and the output format of a compaction, and only its input differs. */
+  CompletableFuture<List<FileReference>> writeSortedRows(
+      ByteWriter rows, TableSchema schema, long regionBytes, StorageTimes times) {
+    MergeJob.Resources resources =
+        jobResources.withOutput(
+            jobResources.fileAccess(),
+            compactionPacer.getThrottle(),
+            compactionPacer::awaitStepPermit,
+            /* cachesOutput= */ false,
+            selectBlockBytes(schema),
+            rows.getLength(),
+            fileSizePolicy.selectMaxFileBytes(regionBytes + rows.getLength()),
+            formatPolicy.selectFormat(/* prefersColumnarBlocks= */ true));
+    var input =
+        new MergeJob.Input(
+            List.of(new SortedRowCursor(rows)),
+            /* deduplicationRecords= */ List::of,
+            KeyBounds.ALL,
+            CellFilter.forVersionLimits(schema),
+            /* keepsDeletes= */ true,
+            times.getMinOperationTimeNanos(deduplicationRetention),
+            /* maxResultTimeNanos= */ Long.MAX_VALUE,
+            FileHistory.ofFlush(times.readMicros()));
+    return new MergeJob(resources, input, /* discardedOperationTimeNanos= */ 0)
+        .runJob(/* guards= */ List.of())
+        .thenApply(JobOutput::files);
+  }
+
   /** A small output replaces its inputs in the cache. A large one would evict everything else. */
   private MergeJob.Resources selectResources(
       LsmRegionStore store, CompactionPlan plan, TableSchema schema, StorageTimes times) {
@@ -184,11 +214,15 @@ final class CompactionRunner {
         compactionPacer.getThrottle(),
         compactionPacer::awaitStepPermit,
         inputBytes <= maxCachedOutputBytes,
-        jobResources.blockBytes()
-            * (schema.getSeriesPrefixLength() > 0 ? MERGED_SERIES_BLOCK_FACTOR : 1),
+        selectBlockBytes(schema),
         inputBytes,
         selectMaxFileBytes(store.listFiles()),
         formatPolicy.selectFormat(isLongLived || formatPolicy.canAffordColumnarBlocks()));
+  }
+
+  private int selectBlockBytes(TableSchema schema) {
+    return jobResources.blockBytes()
+        * (schema.getSeriesPrefixLength() > 0 ? MERGED_SERIES_BLOCK_FACTOR : 1);
   }
 
   private CompactionPolicy createPolicy(

@@ -3,6 +3,7 @@ package io.regionstore.storage;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
+import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.JobOutput;
@@ -199,6 +200,12 @@ public final class LsmStorageEngine implements StorageEngine {
         times,
         Throttle.createUnlimited(jobResources.environment().getEventLoop()),
         /* isSpill= */ true);
+  }
+
+  @Override
+  public CompletableFuture<List<FileReference>> writeSortedRows(
+      ByteWriter rows, TableSchema schema, long regionBytes, StorageTimes times) {
+    return compactionRunner.writeSortedRows(rows, schema, regionBytes, times);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.regionstore.storage;
 
 import com.google.protobuf.ByteString;
+import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.JobOutput;
@@ -74,6 +75,15 @@ public interface StorageEngine {
    * all spills.
    */
   CompletableFuture<List<JobOutput>> spill(List<FlushInput> inputs, StorageTimes times);
+
+  /**
+   * Writes the rows of a bulk load to files in the format for long-lived rows.
+   *
+   * @param rows a key field and a delta field for each row, by strictly ascending key
+   * @param regionBytes the size of their region so far
+   */
+  CompletableFuture<List<FileReference>> writeSortedRows(
+      ByteWriter rows, TableSchema schema, long regionBytes, StorageTimes times);
 
   /**
    * Returns the most useful compaction of {@code files}, if any is due. It does no I/O.

@@ -67,6 +67,7 @@ public final class Master implements Service {
     transport.serve(DataMethods.GET_CLUSTER_INFO, request -> completedFuture(describeCluster()));
     transport.serve(DataMethods.WRITE, request -> rejectWrite(request.tableId()));
     transport.serve(DataMethods.UPDATE, request -> rejectWrite(request.getTableId()));
+    transport.serve(DataMethods.LOAD, request -> rejectWrite(request.getTableId()));
     transport.serve(DataMethods.DELETE_RANGE, request -> rejectWrite(request.getTableId()));
     serveIfActive(DataMethods.LOCATE, ActiveMaster::locate);
     serveIfActive(DataMethods.GET, (master, request) -> master.metadataRegion.get(request));

@@ -9,6 +9,7 @@ import io.regionstore.protocol.ChangeHistory;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.JobOutput;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.LoadedRange;
 import io.regionstore.protocol.RangeTombstone;
 import io.regionstore.protocol.RedoPoint;
 import io.regionstore.protocol.RegionBoundary;
@@ -51,6 +52,8 @@ public final class RecordTransitions {
         .clearOwnerId()
         .clearRedoPoints()
         .clearChangeHistory()
+        .clearLoadedRanges()
+        .clearDiscardedLoadTimeNanos()
         .clearReplicaSegments()
         .build();
   }
@@ -177,6 +180,33 @@ public final class RecordTransitions {
   }
 
   /**
+   * Adds the files of a bulk load as the newest. No log has a row in their bounds after the
+   * region's redo points.
+   */
+  public static RegionRecord load(
+      RegionRecord record, List<FileReference> files, LoadedRange range, long maxTimestampMicros) {
+    RegionRecord.Builder loaded = advanceWatermark(record, maxTimestampMicros).toBuilder();
+    // Compactions then treat the ascending files of a load as one run.
+    boolean continuesLoad =
+        record.getLoadedRangesList().stream()
+                .anyMatch(earlier -> LoadedRanges.isContinuedBy(earlier, range))
+            && record.getFilesCount() > 0
+            && isBelow(record.getFilesList().getLast(), range.getStartKey());
+    for (FileReference file : files) {
+      loaded.addFiles(
+          file.toBuilder()
+              .setRangeDeleteSequence(record.getRangeDeleteSequence())
+              .setContinuesRun(continuesLoad || file.getContinuesRun()));
+    }
+    LoadedRanges.addRange(loaded, range);
+    return loaded.build();
+  }
+
+  private static boolean isBelow(FileReference file, ByteString key) {
+    return !KeyRange.of(file).overlaps(new KeyRange(key, ByteString.EMPTY));
+  }
+
+  /**
    * Returns the lower and the upper daughter. Both inherit the parent's redo points, so either one
    * recovers its part of the parent's unflushed rows.
    */
@@ -200,6 +230,7 @@ public final class RecordTransitions {
                 .build())
         .map(RangeTombstones::retainOverlapping)
         .map(ChangeHistories::narrowToDaughter)
+        .map(LoadedRanges::narrowToDaughter)
         .map(
             daughter ->
                 daughter.toBuilder()
@@ -242,6 +273,9 @@ public final class RecordTransitions {
     }
     return merged
         .addAllReplicaSegments(upper.getReplicaSegmentsList())
+        .addAllLoadedRanges(upper.getLoadedRangesList())
+        .setDiscardedLoadTimeNanos(
+            Math.max(lower.getDiscardedLoadTimeNanos(), upper.getDiscardedLoadTimeNanos()))
         .setRegionId(regionId)
         .setEndKey(upper.getEndKey())
         .setEpoch(Math.max(lower.getEpoch(), upper.getEpoch()) + 1)

@@ -40,6 +40,7 @@ final class HostEndpoints {
     Transport transport = process.transport();
     serveWithLimits(DataMethods.WRITE, CallAccounting.WRITE, RegionHost::write);
     serveWithLimits(DataMethods.UPDATE, CallAccounting.UPDATE, RegionHost::update);
+    serveWithLimits(DataMethods.LOAD, CallAccounting.LOAD, RegionHost::loadFile);
     serveOnHost(DataMethods.DELETE_RANGE, RegionHost::deleteRange);
     serveOnHost(DataMethods.REPORT_COMPLETED_OPERATIONS, RegionHost::markOperationsCompleted);
     serveWithLimits(DataMethods.GET, CallAccounting.GET, RegionHost::get);

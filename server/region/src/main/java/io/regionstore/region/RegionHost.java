@@ -21,6 +21,8 @@ import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.GetResponse;
 import io.regionstore.protocol.HandOverRequest;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.LoadRequest;
+import io.regionstore.protocol.LoadResponse;
 import io.regionstore.protocol.MaintainTableRequest;
 import io.regionstore.protocol.MaintainTableResponse;
 import io.regionstore.protocol.MergeRegionsRequest;
@@ -69,6 +71,7 @@ import io.regionstore.region.recovery.ReplayWarmup;
 import io.regionstore.region.replication.Replicator;
 import io.regionstore.region.replication.SourceClients;
 import io.regionstore.region.request.ChangeReadHandler;
+import io.regionstore.region.request.LoadHandler;
 import io.regionstore.region.request.MultiScanHandler;
 import io.regionstore.region.request.RangeDeleteHandler;
 import io.regionstore.region.request.ReadHandler;
@@ -124,6 +127,7 @@ public final class RegionHost {
   private final WriteHandler writeHandler;
   private final UpdateHandler updateHandler;
   private final RangeDeleteHandler rangeDeleteHandler;
+  private final LoadHandler loadHandler;
   private final LogShipper shipper;
   private final LogFollower follower;
   private final RegionOpener opener;
@@ -199,6 +203,8 @@ public final class RegionHost {
     flusher = new Flusher(host, jobCommitter, spillSpace);
     compactor = new Compactor(host, jobCommitter);
     rangeDeleteHandler = new RangeDeleteHandler(host, router, flusher, commitQueue);
+    loadHandler =
+        new LoadHandler(host, process.features(), router, admission, flusher, commitQueue);
     changeReadHandler =
         new ChangeReadHandler(
             host, router, runner, readHandler, new WatermarkAdvancer(host, commitQueue));
@@ -268,6 +274,10 @@ public final class RegionHost {
   public CompletableFuture<DeleteRangeResponse> deleteRange(DeleteRangeRequest request) {
     return AuditLog.wrapHandler(DataMethods.DELETE_RANGE, rangeDeleteHandler::deleteRange)
         .apply(request);
+  }
+
+  public CompletableFuture<LoadResponse> loadFile(LoadRequest request) {
+    return Futures.invoke(() -> loadHandler.loadFile(request));
   }
 
   public CompletableFuture<GetResponse> get(GetRequest request) {

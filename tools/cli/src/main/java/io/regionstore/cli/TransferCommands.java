@@ -3,6 +3,7 @@ package io.regionstore.cli;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.Row;
 import io.regionstore.client.Selection;
+import io.regionstore.importexport.BulkOptions;
 import io.regionstore.importexport.Exporter;
 import io.regionstore.importexport.ImportOptions;
 import io.regionstore.importexport.Importer;
@@ -23,8 +24,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.UUID;
 import java.util.function.DoubleSupplier;
 import org.apache.commons.io.input.BoundedInputStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -45,6 +48,7 @@ final class TransferCommands {
       },
       footer = {
         "  regionstore import readings readings.csv --key-columns vehicle,time --family data",
+        "  regionstore import readings history.csv --key-columns vehicle,time --bulk",
         "  regionstore export readings | regionstore import readings-copy -"
       })
   static final class Import extends ClientCommand.ForTable {
@@ -104,6 +108,26 @@ final class TransferCommands {
         description = "Stop reading after N bad rows. Default: 100.")
     private int maxErrorCount = ImportOptions.DEFAULT_MAX_ERROR_COUNT;
 
+    @Option(
+        names = "--bulk",
+        description =
+            "Sort the rows, and add them as store files without the log. Without --timestamp-column, only the last record of a key sets each cell.")
+    private boolean isBulk;
+
+    @Option(
+        names = "--load-id",
+        paramLabel = "ID",
+        description =
+            "With --bulk, skip what an import of the same rows has loaded under this id. Default: a new id, which is printed.")
+    private String loadId = "";
+
+    @Option(
+        names = "--temporary-directory",
+        paramLabel = "DIRECTORY",
+        description =
+            "Where --bulk sorts. It needs up to twice the size of the input. Default: the system's.")
+    private @Nullable Path temporaryDirectory;
+
     record ImportResult(long rowCount, long errorCount) {}
 
     @Override
@@ -114,7 +138,11 @@ final class TransferCommands {
       String rate;
       try (var input = BoundedInputStream.builder().setInputStream(openInput()).get();
           Progress progress = createProgress(command, () -> input.getCount() / sizeBytes)) {
-        result = Importer.importRows(client, tableName, input, options, progress);
+        result =
+            isBulk
+                ? Importer.loadRows(
+                    client, tableName, input, options, createBulkOptions(), progress)
+                : Importer.importRows(client, tableName, input, options, progress);
         rate = progress.formatRate(result.rowCount());
       }
       output.printProgress("Imported %s.".formatted(rate));
@@ -132,7 +160,21 @@ final class TransferCommands {
       }
     }
 
+    private BulkOptions createBulkOptions() {
+      Path directory =
+          temporaryDirectory == null
+              ? Path.of(System.getProperty("java.io.tmpdir"))
+              : temporaryDirectory;
+      checkUsage(
+          Files.isDirectory(directory) && Files.isWritable(directory),
+          "--temporary-directory %s is not a writable directory".formatted(directory));
+      return new BulkOptions(loadId.isEmpty() ? UUID.randomUUID().toString() : loadId, directory);
+    }
+
     private ImportOptions createImportOptions() {
+      checkUsage(
+          isBulk || (loadId.isEmpty() && temporaryDirectory == null),
+          "--load-id and --temporary-directory require --bulk");
       checkUsage(family.isEmpty() || !keyColumns.isEmpty(), "--family requires --key-columns");
       checkUsage(
           timestampColumn.isEmpty() || !keyColumns.isEmpty(),

@@ -34,7 +34,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TransferCommandsTest {
   private static final String EXPORT_HEADER = "key,family,qualifier,timestamp,value\n";
@@ -54,10 +54,11 @@ class TransferCommandsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"csv", "json"})
-  void exportThenImportKeepsBytesVersionsAndTimestamps(String format) throws IOException {
-    String source = "source-" + format;
-    String copy = "copy-" + format;
+  @CsvSource({"csv,''", "json,''", "csv,--bulk"})
+  void exportThenImportKeepsBytesVersionsAndTimestamps(String format, String option)
+      throws IOException {
+    String source = "source-" + format + option;
+    String copy = "copy-" + format + option;
     for (String name : List.of(source, copy)) {
       cluster
           .execute(
@@ -84,7 +85,9 @@ class TransferCommandsTest {
           writeFile(
               cluster.execute("export %s --format %s".formatted(source, format)).expectSuccess());
 
-      assertThat(cluster.queryField("import %s %s".formatted(copy, file), "row_count"))
+      assertThat(
+              cluster.queryField(
+                  "import %s %s %s".formatted(copy, file, option).strip(), "row_count"))
           .containsExactly("9000");
 
       Scan scan = Scan.forPrefix("").withSelection(Selection.NEWEST.withAllVersions());
@@ -98,6 +101,26 @@ class TransferCommandsTest {
                 assertThat(row.getCells()).hasSize(4).isEqualTo(expectedRow.getCells());
               });
     }
+  }
+
+  @Test
+  void bulkImportAppliesOncePerLoadIdAndInput() throws IOException {
+    cluster
+        .execute("table create loaded --family f:max-versions=all --split-key m")
+        .expectSuccess();
+    String command = "import loaded %s --key-columns van --bulk --load-id first";
+    String rows = "van,state\nz,replaced\na,idle\nz,moving\n";
+
+    cluster.execute(command.formatted(writeFile(rows))).expectSuccess();
+    cluster.execute(command.formatted(writeFile(rows))).expectSuccess();
+    cluster.execute(command.formatted(writeFile("van,state\nz,parked\n"))).expectSuccess();
+    cluster
+        .execute(command.formatted(writeFile("van,state\nb,idle\nc,\"unclosed\n")))
+        .expectError(1, "No row was loaded");
+
+    assertThat(cluster.execute("export loaded").expectSuccess().lines().skip(1))
+        .map(line -> line.replaceAll(",.*,", "="))
+        .containsExactly("a=idle", "z=parked", "z=moving");
   }
 
   @Test

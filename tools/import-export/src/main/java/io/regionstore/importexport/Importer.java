@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
+import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
 import java.util.List;
@@ -64,6 +65,40 @@ public final class Importer {
       throw new StoreException(ErrorCode.INVALID_ARGUMENT, String.valueOf(exception.getMessage()));
     }
     return loader.getResult();
+  }
+
+  /**
+   * As {@link #importRows}, but sorts the rows, and then adds them as load files.
+   *
+   * @throws StoreException {@code INVALID_ARGUMENT} if the input cannot be split into rows. No row
+   *     is loaded then
+   */
+  public static Result loadRows(
+      RegionStoreClient client,
+      String tableName,
+      InputStream input,
+      ImportOptions options,
+      BulkOptions bulkOptions,
+      Progress progress)
+      throws IOException {
+    List<String> families =
+        client.getAdmin().lookUpTable(tableName).families().stream()
+            .map(FamilyDefinition::name)
+            .toList();
+    try (var loader =
+        new BulkLoader(client.getTable(tableName), families, options, bulkOptions, progress)) {
+      loader.checkTable();
+      readRecords(input, options, families, loader);
+      return loader.loadRows();
+    } catch (IllegalArgumentException exception) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT, exception.getMessage() + ". No row was loaded");
+    } catch (UncheckedIOException exception) {
+      throw new IOException(
+          "cannot write the sorted rows to %s: %s. Name a directory with more space in --temporary-directory"
+              .formatted(bulkOptions.temporaryDirectory(), exception.getCause()),
+          exception);
+    }
   }
 
   static void readRecords(

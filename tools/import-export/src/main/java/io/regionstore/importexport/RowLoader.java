@@ -10,30 +10,23 @@ import io.regionstore.client.RowMutation;
 import io.regionstore.client.Table;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.protocol.ByteText;
-import io.regionstore.protocol.Limits;
-import io.regionstore.protocol.PackedMutations;
-import io.regionstore.protocol.TimestampUnit;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes records to a table, and reports each one that is not written. Adjacent records of one key
  * in an export form one mutation, because mutations of one row wait for each other.
  */
-final class RowLoader implements RowConsumer, AutoCloseable {
+final class RowLoader extends ReportingConsumer implements AutoCloseable {
   /** One unit of a millisecond timestamp, and as much again for a correction of cluster time. */
   private static final Duration VERSION_INTERVAL = Duration.ofMillis(2);
 
   private static final int CELL_OVERHEAD_BYTES = 32;
 
-  private final Progress progress;
-  private final int maxErrorCount;
-  private final boolean isExport;
   private final BulkWriter writer;
   private final LineIndex lines = new LineIndex();
   private final Table table;
@@ -44,16 +37,13 @@ final class RowLoader implements RowConsumer, AutoCloseable {
   private final RepeatedKeyQueue repeatedKeys =
       new RepeatedKeyQueue(BulkWriter.DEFAULT_MAX_BUFFERED_BYTES, this::awaitNextTimestamp);
 
-  // The client's event loop adds to these. All other fields belong to the reading thread.
+  // The client's event loop adds to this. All other fields belong to the reading thread.
   private final AtomicLong failedWriteCount = new AtomicLong();
-  private final AtomicLong errorCount = new AtomicLong();
 
   private byte[] lastKey = new byte[0];
   private @Nullable PendingMutation pending;
   private long rowCount;
-  private long stopLineNumber;
   private boolean hasWriteSinceBarrier;
-  private boolean hasReportedUnit;
 
   private static final class PendingMutation {
     final long lineNumber;
@@ -83,44 +73,13 @@ final class RowLoader implements RowConsumer, AutoCloseable {
   }
 
   RowLoader(Table table, TableDefinition definition, ImportOptions options, Progress progress) {
+    super(options, progress);
     this.table = table;
     hasRoundedServerTimestamps =
         definition.hasMillisecondTimestamps()
             && !options.isExport()
             && options.timestampColumn().isEmpty();
-    this.progress = progress;
-    this.maxErrorCount = options.maxErrorCount();
-    this.isExport = options.isExport();
     writer = table.newBulkWriter(BulkWriter.DEFAULT_MAX_BUFFERED_BYTES, this::reportWriteFailure);
-  }
-
-  @Override
-  public boolean acceptRecord(long lineNumber, Supplier<InputRow> parser) {
-    if (errorCount.get() >= maxErrorCount) {
-      stopLineNumber = lineNumber;
-      return false;
-    }
-    try {
-      InputRow row = parser.get();
-      checkLimits(row);
-      addRow(row);
-    } catch (IllegalArgumentException | StoreException exception) {
-      reportError(lineNumber, String.valueOf(exception.getMessage()));
-    }
-    progress.update(rowCount);
-    return true;
-  }
-
-  @Override
-  public void reportSkippedLine(long lineNumber, String text) {
-    progress.printMessage(
-        "line %d: skipped %s, which is above the header"
-            .formatted(lineNumber, FieldText.quoteText(text)));
-  }
-
-  @Override
-  public void reportNote(String message) {
-    progress.printMessage("note: " + message);
   }
 
   /** Waits until every accepted record has an outcome. */
@@ -133,7 +92,7 @@ final class RowLoader implements RowConsumer, AutoCloseable {
 
   Importer.Result getResult() {
     return new Importer.Result(
-        Math.max(0, rowCount - failedWriteCount.get()), errorCount.get(), stopLineNumber);
+        Math.max(0, rowCount - failedWriteCount.get()), getErrorCount(), getStopLineNumber());
   }
 
   /** {@link TimestampParser} checks the units, and an export is restored exactly. */
@@ -141,23 +100,13 @@ final class RowLoader implements RowConsumer, AutoCloseable {
     return RowMutation.create(key).allowAnyTimestamp();
   }
 
-  /** Checks the whole record first, so that no part of a bad one is written. */
-  private static void checkLimits(InputRow row) {
-    Limits.checkKeyLength(row.key().length);
-    if (row.cells().isEmpty()) {
-      throw new IllegalArgumentException("it has a key, but no values");
-    }
-    for (Cell cell : row.cells()) {
-      Limits.checkLength("qualifier", cell.qualifier().length, Limits.MAX_QUALIFIER_BYTES);
-      Limits.checkLength("value", cell.value().length, Limits.MAX_VALUE_BYTES);
-      if (cell.timestampMicros() >= PackedMutations.END_OF_TIME) {
-        throw new IllegalArgumentException(
-            "expected a timestamp below " + PackedMutations.END_OF_TIME);
-      }
-    }
+  @Override
+  long getRowCount() {
+    return rowCount;
   }
 
-  private void addRow(InputRow row) {
+  @Override
+  void addRow(InputRow row) {
     if (isExport) {
       addExportedRecord(row);
       return;
@@ -192,21 +141,6 @@ final class RowLoader implements RowConsumer, AutoCloseable {
         writePart(current);
         current.addCell(cell);
       }
-    }
-  }
-
-  /** A file of another program, in another unit, cannot be distinguished from an export. */
-  private void reportFirstUnitMismatch(long lineNumber, long timestamp) {
-    TimestampUnit unit = TimestampUnit.MICROSECONDS.findOtherProbableUnit(timestamp).orElse(null);
-    if (unit != null && !hasReportedUnit) {
-      hasReportedUnit = true;
-      reportNote(
-          "timestamp=%d in line %d %s. It is not converted without --timestamp-unit %s"
-              .formatted(
-                  timestamp,
-                  lineNumber,
-                  unit.describeMismatch(timestamp, TimestampUnit.MICROSECONDS),
-                  unit));
     }
   }
 
@@ -298,10 +232,5 @@ final class RowLoader implements RowConsumer, AutoCloseable {
                 ? "may or may not be written"
                 : "is not written",
             cause.getMessage());
-  }
-
-  private void reportError(long lineNumber, String reason) {
-    errorCount.incrementAndGet();
-    progress.printMessage("line %d: %s".formatted(lineNumber, reason));
   }
 }

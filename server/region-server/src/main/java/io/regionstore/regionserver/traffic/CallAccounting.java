@@ -2,6 +2,8 @@ package io.regionstore.regionserver.traffic;
 
 import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.GetResponse;
+import io.regionstore.protocol.LoadRequest;
+import io.regionstore.protocol.LoadResponse;
 import io.regionstore.protocol.MultiScanRequest;
 import io.regionstore.protocol.MultiScanResponse;
 import io.regionstore.protocol.ReadChangesRequest;
@@ -23,6 +25,7 @@ import java.util.List;
 public abstract class CallAccounting<Q, R> {
   public static final CallAccounting<WriteRequest, WriteResponse> WRITE = new Write();
   public static final CallAccounting<UpdateRequest, UpdateResponse> UPDATE = new Update();
+  public static final CallAccounting<LoadRequest, LoadResponse> LOAD = new Load();
   public static final CallAccounting<GetRequest, GetResponse> GET = new Get();
   public static final CallAccounting<ScanRequest, ScanResponse> SCAN = new Scan();
   public static final CallAccounting<MultiScanRequest, MultiScanResponse> MULTI_SCAN =
@@ -156,6 +159,32 @@ public abstract class CallAccounting<Q, R> {
     @Override
     long getReturnedBytes(UpdateResponse response) {
       return response.getResult().size();
+    }
+  }
+
+  private static final class Load extends CallAccounting<LoadRequest, LoadResponse> {
+    Load() {
+      super(/* isWrite= */ true);
+    }
+
+    @Override
+    long getTableId(LoadRequest call) {
+      return call.getTableId();
+    }
+
+    @Override
+    Prefix<LoadRequest> selectPrefix(LoadRequest call, int maxRequestCount, double maxBytes) {
+      return new Prefix<>(call, 1, call.getFile().size(), 0);
+    }
+
+    @Override
+    LoadResponse rejectCall(LoadRequest call, Rejection rejection) {
+      return LoadResponse.newBuilder().setRejection(rejection).build();
+    }
+
+    @Override
+    int countServed(LoadResponse response, int requestCount) {
+      return response.hasRejection() ? 0 : 1;
     }
   }
 

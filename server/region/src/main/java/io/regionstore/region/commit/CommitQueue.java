@@ -92,7 +92,7 @@ public final class CommitQueue {
   public static StoreException createFullDiskError() {
     return new StoreException(
         ErrorCode.UNAVAILABLE,
-        "the file servers' disks are too full for a split, merge, move or range delete");
+        "the file servers' disks are too full for a split, merge, move, range delete or load");
   }
 
   /** Omits the space check of {@link #probe}: a takeover would commit more than the drain does. */
@@ -221,7 +221,7 @@ public final class CommitQueue {
   }
 
   /** Lets the master collect files of this host that no later commit will name. */
-  void abandonFiles(List<Long> fileIds) {
+  public void abandonFiles(List<Long> fileIds) {
     if (!fileIds.isEmpty() && host.isRunning()) {
       CommitRequest request = startRequest().addAllAbandonedFileIds(fileIds).build();
       Futures.logFailure(

@@ -13,14 +13,14 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The key ranges of one region that reject requests, because of a range delete or a {@link
+ * The key ranges of one region that reject requests, because of a range delete, a load or a {@link
  * RowLock}.
  */
 public final class RangeLocks {
   /** They may overlap or repeat. */
   private final List<KeyRange> writeLockedRanges = new ArrayList<>();
 
-  /** The range whose tombstone is being committed, and so may already be in a snapshot. */
+  /** The range whose tombstone or load is being committed, and so may already be in a snapshot. */
   private @Nullable KeyRange readLockedRange;
 
   /** The first lock of each queue is held, and the others wait. No queue is empty. */
@@ -58,7 +58,7 @@ public final class RangeLocks {
     readLockedRange = range;
   }
 
-  public boolean isCommittingRangeDelete() {
+  public boolean hasReadLockedRange() {
     return readLockedRange != null;
   }
 
@@ -71,10 +71,10 @@ public final class RangeLocks {
       return false;
     }
     ByteString key = ByteString.copyFrom(array, keyOffset, keyLength);
-    return hasRowLock(key) || isBeingDeleted(key);
+    return hasRowLock(key) || isInLockedRange(key);
   }
 
-  boolean isBeingDeleted(ByteString key) {
+  boolean isInLockedRange(ByteString key) {
     return !writeLockedRanges.isEmpty()
         && writeLockedRanges.stream().anyMatch(range -> range.contains(key));
   }

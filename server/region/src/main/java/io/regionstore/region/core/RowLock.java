@@ -43,7 +43,7 @@ public final class RowLock {
     if (!locks.equals(regionLocks)) {
       releaseLock(); // A split, merge or move has replaced the region.
     }
-    if (locks.isBeingDeleted(key) || (!isAdmitted && locks.hasRowLock(key))) {
+    if (locks.isInLockedRange(key) || (!isAdmitted && locks.hasRowLock(key))) {
       return false;
     }
     isAdmitted = true;

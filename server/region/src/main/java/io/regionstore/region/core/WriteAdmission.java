@@ -142,6 +142,17 @@ public final class WriteAdmission {
     return null;
   }
 
+  /** Returns why {@code region} takes no load now, or null. A load leaves a reserve to writes. */
+  public @Nullable Rejection checkLoad(Region region, int fileBytes) {
+    if (region.getRecord().getFilesCount() > YIELDING_LIMIT_SHARE * maxFileCount
+        || region.getRecord().getSerializedSize() > YIELDING_LIMIT_SHARE * MAX_RECORD_BYTES) {
+      return Rejections.createOverloaded(OverloadCause.FILE_COUNT);
+    }
+    return hasSpaceForEntry(fileBytes)
+        ? checkHostForYieldingWrite()
+        : Rejections.createOverloaded(OverloadCause.DISK_FULL);
+  }
+
   /** Reads the clock only if {@code operationTimeNanos} exceeds the cached bound. */
   private boolean isAhead(long operationTimeNanos, long discardedTimeNanos) {
     if (operationTimeNanos <= maxOperationTimeNanos) {

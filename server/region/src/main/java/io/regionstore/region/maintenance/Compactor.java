@@ -213,7 +213,10 @@ public final class Compactor {
         .compact(
             region.getStore(),
             plan.withExpectsEarlierRetentionVersion(
-                Replicas.expectsEarlierRetentionVersion(region.getRecord(), schema)),
+                Replicas.expectsEarlierRetentionVersion(region.getRecord(), schema)
+                    // A load whose commit is in flight may precede the last change of the rules.
+                    || (region.getRangeLocks().hasReadLockedRange()
+                        && schema.getRetiredRulesCount() > 0)),
             () ->
                 host.regions().getRanges(region.getTableId()).getValues().stream()
                     .flatMap(hosted -> hosted.getRecord().getFilesList().stream()),

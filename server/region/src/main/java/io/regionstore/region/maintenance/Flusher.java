@@ -65,6 +65,20 @@ public final class Flusher {
     return Futures.invoke(() -> flushWhenIdle(listRegions)).whenComplete((_, _) -> waiterCount--);
   }
 
+  /**
+   * Flushes {@code region} if a memtable has a row in {@code range}. A running flush may already
+   * have those rows, so concurrent callers share flushes.
+   */
+  public CompletableFuture<Void> flushRowsIn(Region region, KeyRange range) {
+    if (!region.isOwned()
+        || region.getMemtables().stream().noneMatch(memtable -> memtable.hasRowIn(range))) {
+      return Futures.completedVoid();
+    }
+    return region.getLastFlush().isRunning()
+        ? region.getLastFlush().awaitEnd().thenCompose(_ -> flushRowsIn(region, range))
+        : flushRegions(() -> List.of(region));
+  }
+
   /** Freezes once, after the flushes that are running now. Later ones cannot postpone that. */
   private CompletableFuture<Void> flushWhenIdle(Supplier<List<Region>> listRegions) {
     return awaitRunningFlushes(listRegions.get())

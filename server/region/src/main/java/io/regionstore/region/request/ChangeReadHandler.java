@@ -177,7 +177,7 @@ public final class ChangeReadHandler {
         return Rejections.create(
             Rejection.Reason.INVALID, "table '" + schema.getName() + "' has no change stream");
       }
-      if (region.getRangeLocks().isCommittingRangeDelete()) {
+      if (region.getRangeLocks().hasReadLockedRange()) {
         return Rejections.RANGE_LOCKED; // It has its position, and its outcome is open.
       }
       return readHandler.isOverloaded()

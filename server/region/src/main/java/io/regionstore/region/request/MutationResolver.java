@@ -5,20 +5,15 @@ import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.ColumnSelector;
-import io.regionstore.protocol.FamilySchema;
 import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.MutationCursor;
 import io.regionstore.protocol.MutationType;
 import io.regionstore.protocol.PackedMutations;
 import io.regionstore.protocol.Replicas;
-import io.regionstore.protocol.RetentionRule;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.TableSchema;
-import io.regionstore.protocol.TimestampExemptions;
-import io.regionstore.protocol.TimestampUnit;
 import io.regionstore.region.core.HostContext;
 import io.regionstore.region.core.Region;
-import io.regionstore.region.core.TimestampSource;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.ReadContext;
@@ -43,10 +38,12 @@ final class MutationResolver {
   private final HostContext host;
   private final MutationCursor mutations = new MutationCursor();
   private final RowEntryCursor copy = new RowEntryCursor();
+  private final MutationValidator validator;
   private boolean wasEntryCostly;
 
   MutationResolver(HostContext host) {
     this.host = host;
+    validator = new MutationValidator(mutations, () -> host.cluster().getClusterTimeMicros());
   }
 
   /** Appends the resolved form of the current entry of {@code entry} to {@code output}. */
@@ -77,7 +74,7 @@ final class MutationResolver {
     long maxExplicitMicros = region.getMaxExplicitTimestampMicros();
     while (mutations.advance()) {
       mutationCount++;
-      validateMutation(schema);
+      validator.validateMutation(schema);
       setsCell |= mutations.getType() == MutationType.SET_CELL;
       if (mutations.getType() == MutationType.SET_CELL
           && mutations.getTimestampMicros() == PackedMutations.SERVER_TIMESTAMP) {
@@ -184,79 +181,11 @@ final class MutationResolver {
     return marked;
   }
 
-  /** Also decodes a timestamp that has one of the {@link TimestampExemptions}. */
-  private void validateMutation(TableSchema schema) {
-    MutationType type = mutations.getType();
-    if (type == MutationType.RETENTION_VERSION) {
-      throw new StoreException(
-          ErrorCode.INVALID_ARGUMENT, "a request must not have a retention version header");
-    }
-    if (type != MutationType.DELETE_ROW) {
-      FamilySchema family = getFamily(schema, mutations.getFamilyId());
-      if (schema.hasPendingSchemaChange()
-          && schema.getPendingSchemaChange().getFamilyIdsList().contains(family.getFamilyId())) {
-        throw new StoreException(
-            ErrorCode.UNAVAILABLE, "family '" + family.getName() + "' is being dropped");
-      }
-    }
-    if (type == MutationType.SET_CELL || type == MutationType.DELETE_COLUMN) {
-      Limits.checkLength("qualifier", mutations.getQualifierLength(), Limits.MAX_QUALIFIER_BYTES);
-    }
-    long timestampMicros = mutations.getTimestampMicros();
-    if (type == MutationType.SET_CELL) {
-      if (TimestampExemptions.isExempt(timestampMicros)) {
-        timestampMicros = TimestampExemptions.decodeTimestamp(timestampMicros);
-        mutations.setTimestampMicros(timestampMicros);
-      } else if (TimestampUnit.NANOSECONDS.isProbableUnitOf(timestampMicros)) {
-        TimestampUnitCheck.checkNanoseconds(
-            timestampMicros, getFamily(schema, mutations.getFamilyId()));
-      }
-      Limits.checkLength("value", mutations.getValueLength(), Limits.MAX_VALUE_BYTES);
-      if (timestampMicros < PackedMutations.SERVER_TIMESTAMP
-          || timestampMicros == PackedMutations.END_OF_TIME) {
-        throw new StoreException(
-            ErrorCode.INVALID_ARGUMENT, "timestamp=" + timestampMicros + " is out of range");
-      }
-      if (TimestampSource.getExcessMicros(schema, timestampMicros) > 0) {
-        throw new StoreException(
-            ErrorCode.INVALID_ARGUMENT,
-            "table '%s' has millisecond granularity, and timestamp=%d is not a multiple of 1000"
-                .formatted(schema.getName(), timestampMicros));
-      }
-      if (schema.hasPendingSchemaChange() && canExpireCell(schema, timestampMicros)) {
-        Retention.checkNoPendingRelaxation(schema);
-      }
-      if (TimestampUnitCheck.mayBeSecondsOrMilliseconds(timestampMicros)
-          && RowMerger.isExpired(
-              mutations.getFamilyId(),
-              timestampMicros,
-              schema,
-              host.cluster().getClusterTimeMicros())) {
-        throw TimestampUnitCheck.createExpiryError(
-            timestampMicros, getFamily(schema, mutations.getFamilyId()).getName());
-      }
-    } else if (type == MutationType.DELETE_COLUMN
-        && (timestampMicros < 0 || timestampMicros > mutations.getEndTimestampMicros())) {
-      throw new StoreException(
-          ErrorCode.INVALID_ARGUMENT,
-          "the time range [%d, %d) of a delete is invalid"
-              .formatted(timestampMicros, mutations.getEndTimestampMicros()));
-    }
-  }
-
-  /** Returns whether the current put can expire an older version, or its own cell at once. */
-  private boolean canExpireCell(TableSchema schema, long timestampMicros) {
-    int familyId = mutations.getFamilyId();
-    return hasVersionLimit(getFamily(schema, familyId).getRetention())
-        || (timestampMicros != PackedMutations.SERVER_TIMESTAMP
-            && RowMerger.isExpired(
-                familyId, timestampMicros, schema, host.cluster().getClusterTimeMicros()));
-  }
-
   /** Deleting some versions would otherwise reveal those beyond the limit that are still stored. */
   private boolean canUncoverOldVersions(TableSchema schema) {
     return mutations.isTimeRangeDelete()
-        && hasVersionLimit(getFamily(schema, mutations.getFamilyId()).getRetention());
+        && MutationValidator.hasVersionLimit(
+            MutationValidator.getFamily(schema, mutations.getFamilyId()).getRetention());
   }
 
   /**
@@ -331,22 +260,5 @@ final class MutationResolver {
         .setFamilyId(mutations.getFamilyId())
         .setQualifier(ByteString.copyFrom(mutations.copyQualifier()))
         .build();
-  }
-
-  private static boolean hasVersionLimit(RetentionRule rule) {
-    return rule.hasMaxVersions()
-        || rule.getAnyOf().getRulesList().stream().anyMatch(MutationResolver::hasVersionLimit)
-        || rule.getAllOf().getRulesList().stream().anyMatch(MutationResolver::hasVersionLimit);
-  }
-
-  private static FamilySchema getFamily(TableSchema schema, int familyId) {
-    for (int index = 0; index < schema.getFamiliesCount(); index++) {
-      if (schema.getFamilies(index).getFamilyId() == familyId) {
-        return schema.getFamilies(index);
-      }
-    }
-    throw new StoreException(
-        ErrorCode.INVALID_ARGUMENT,
-        "table '%s' has no family with familyId=%d".formatted(schema.getName(), familyId));
   }
 }

@@ -115,7 +115,7 @@ public final class RangeDeleteHandler {
       Region region, DeleteRangeRequest request, Consumer<TableSchema> schemaCheck) {
     KeyRange range = getRange(request).intersect(region.getRange());
     region.getRangeLocks().lockWrites(range);
-    return Futures.invoke(() -> flushRows(region, range))
+    return Futures.invoke(() -> flusher.flushRowsIn(region, range))
         .thenCompose(_ -> estimateMaskedBytes(region.getRecord(), range))
         .thenApply(
             sizeBytes ->
@@ -131,17 +131,6 @@ public final class RangeDeleteHandler {
                 commitQueue.runExclusively(
                     () -> commitOnce(region, request, tombstone, schemaCheck)))
         .whenComplete((_, _) -> region.getRangeLocks().unlockWrites(range));
-  }
-
-  /** A running flush may already have the rows, so concurrent range deletes share flushes. */
-  private CompletableFuture<Void> flushRows(Region region, KeyRange range) {
-    if (!region.isOwned()
-        || region.getMemtables().stream().noneMatch(memtable -> memtable.hasRowIn(range))) {
-      return Futures.completedVoid();
-    }
-    return region.getLastFlush().isRunning()
-        ? region.getLastFlush().awaitEnd().thenCompose(_ -> flushRows(region, range))
-        : flusher.flushRegions(() -> List.of(region));
   }
 
   private CompletableFuture<Long> estimateMaskedBytes(RegionRecord record, KeyRange range) {

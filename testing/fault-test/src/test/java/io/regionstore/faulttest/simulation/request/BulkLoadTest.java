@@ -1,0 +1,340 @@
+package io.regionstore.faulttest.simulation.request;
+
+import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
+import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
+import static io.regionstore.faulttest.simulation.ScriptedCluster.defineTable;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.regionstore.client.BackupOptions;
+import io.regionstore.client.LoadFile;
+import io.regionstore.client.LoadFileBuilder;
+import io.regionstore.client.Retention;
+import io.regionstore.client.RowMutation;
+import io.regionstore.client.Scan;
+import io.regionstore.client.TableChange;
+import io.regionstore.faulttest.simulation.Node;
+import io.regionstore.faulttest.simulation.ScriptedCluster;
+import io.regionstore.metadata.LoadedRanges;
+import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.ClusterMethods;
+import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.LoadFileContent;
+import io.regionstore.protocol.LoadRequest;
+import io.regionstore.protocol.PackedMutations;
+import io.regionstore.simulation.NetworkRule;
+import io.regionstore.simulation.SimulatedNetwork;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The family keeps all versions, so a load that applies twice leaves a second one. */
+@ParameterizedClass
+@ValueSource(longs = {1, 2})
+class BulkLoadTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+  private final ScriptedCluster script;
+  private final SimulatedNetwork network;
+  private long lastLoadId;
+
+  enum LayoutChange {
+    NONE,
+    COMPACTION,
+    SPLIT,
+    MERGE,
+    MOVE,
+    CRASH
+  }
+
+  BulkLoadTest(long seed) {
+    script =
+        new ScriptedCluster(
+            seed,
+            defineTable().withFamily("aged", Retention.keepFor(Duration.ofDays(1))),
+            Map.of(
+                "region.flush-size",
+                "64MiB",
+                "region.log-max-size",
+                "64MiB",
+                "storage.max-row-size",
+                "1MiB",
+                "region.automatic-compaction",
+                "false"));
+    changeRetention(Retention.KEEP_ALL);
+    network = script.simulation.getNetwork();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void appliesRepeatedLoadOnce(LayoutChange change) {
+    LoadFile file = createFile("loaded", "b", "n");
+    load(file);
+    script.await(script.table.deleteRow("b"));
+    applyChange(change);
+
+    load(LoadFile.parse(file.toByteArray()));
+
+    assertThat(script.scanKeys(Scan.ALL)).containsExactly("n");
+    assertThat(script.readVersions("n")).containsExactly("loaded");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void followsEarlierWritesAndPrecedesLaterOnes(LayoutChange change) {
+    script.await(script.table.deletePrefix("n"));
+    script.put("c", "earlier");
+    script.await(script.table.deleteRow("b"));
+
+    load(createFile("loaded", "b", "c", "n"));
+    applyChange(change);
+    script.put("c", "later");
+
+    assertThat(script.scanKeys(Scan.ALL)).containsExactly("b", "c", "n");
+    assertThat(script.readVersions("c")).containsExactly("later", "loaded", "earlier");
+  }
+
+  @Test
+  void completesLoadAfterMergeOfLoadedAndUnloadedRegion() {
+    script.splitAt("m");
+    script.moveRegion("n", script.findOtherServer(script.findOwner("a")));
+    Node upperOwner = script.findOwner("n");
+    NetworkRule lostRequests =
+        network.dropMessages(
+            NetworkRule.matchRequests(DataMethods.LOAD)
+                .and(message -> message.destination().equals(upperOwner.getAddress())));
+    LoadFile file = createFile("loaded", "b", "n");
+    assertThatThrownBy(() -> load(file)).hasMessageContaining("partly loaded");
+    lostRequests.remove();
+    mergeRegions();
+
+    load(file);
+
+    assertThat(script.readVersions("b")).containsExactly("loaded");
+    assertThat(script.readVersions("n")).containsExactly("loaded");
+  }
+
+  @Test
+  void rejectsDelayedDuplicateWhoseRangeWasDiscarded() {
+    network
+        .delayMessages(NetworkRule.matchRequests(DataMethods.LOAD), Duration.ofSeconds(28))
+        .limitTo(1);
+    long arrivalNanos = script.simulation.getNowNanos() + Duration.ofSeconds(28).toNanos();
+    load(createFile("loaded", "b"));
+    for (int index = 0; index < LoadedRanges.MAX_RANGE_COUNT; index++) {
+      load(createFile("other", "z" + index));
+      if (index % 8 == 0) {
+        applyChange(LayoutChange.COMPACTION);
+      }
+    }
+
+    assertThat(script.simulation.getNowNanos()).isLessThan(arrivalNanos);
+    script.simulation.runFor(Duration.ofSeconds(30));
+    assertThat(script.readVersions("b")).containsExactly("loaded");
+  }
+
+  @Test
+  void delaysRequestsWithinRangeDuringCommit() {
+    NetworkRule replies =
+        network.delayMessages(
+            NetworkRule.matchReplies(ClusterMethods.COMMIT), Duration.ofMillis(300));
+    CompletableFuture<Void> load = script.table.load(createFile("loaded", "b", "n"));
+    script.simulation.runUntil(() -> replies.getMatchCount() > 0, TIMEOUT);
+
+    CompletableFuture<Void> delete = script.table.deleteRow("b");
+    script.put("z", "value");
+    assertThat(load).isNotDone();
+    assertThat(delete).isNotDone();
+
+    assertThat(script.get("n")).contains("loaded");
+    script.await(delete);
+    assertThat(script.scanKeys(Scan.ALL)).containsExactly("n", "z");
+  }
+
+  @Test
+  void changesNoRegionIfLastRowIsInvalid() {
+    script.splitAt("m");
+    Map<String, RowMutation> rowsByExpectedMessage =
+        new TreeMap<>(
+            Map.of(
+                "the family 'absent'", RowMutation.create("z").setCell("absent", "q", "value"),
+                "lies in 1970",
+                    RowMutation.create("z").setCell("aged", "q", 1_700_000_000_000L, "value"),
+                "storage.max-row-size",
+                    RowMutation.create("z").setCell(FAMILY, "q", new byte[2 << 20])));
+
+    rowsByExpectedMessage.forEach(
+        (expectedMessage, row) ->
+            script.assertRejected(
+                script.table.load(buildFile(List.of(createRow("a", "valid"), row))),
+                expectedMessage));
+
+    assertThat(script.scanKeys(Scan.ALL)).isEmpty();
+  }
+
+  @Test
+  void rejectsFileThatNoBuilderWouldWrite() {
+    var cell = new ByteWriter(0);
+    PackedMutations.writeSetCell(cell, 1, new byte[0], 1, new byte[0]);
+    var delete = new ByteWriter(0);
+    PackedMutations.writeDeleteRow(delete);
+    var nanosecondCell = new ByteWriter(0);
+    PackedMutations.writeSetCell(
+        nanosecondCell, 1, new byte[0], 1_700_000_000_000_000_000L, new byte[0]);
+    byte[] corrupt = encodeFile(cell, "b");
+    corrupt[corrupt.length - 10] ^= 1;
+
+    assertServerRejects(corrupt, "checksum");
+    assertServerRejects(encodeFile(cell, "c", "b"), "out of order");
+    assertServerRejects(encodeFile(cell, "b", "z"), "outside");
+    assertServerRejects(encodeFile(delete, "b"), "only adds cells");
+    assertServerRejects(encodeFile(nanosecondCell, "b"), "would never expire");
+    cell.truncate(cell.getLength() - 2);
+    assertServerRejects(encodeFile(cell, "b"), "malformed");
+    assertThat(script.scanKeys(Scan.ALL)).isEmpty();
+  }
+
+  @Test
+  void rejectsLoadThatCouldExceedRowLimit() {
+    script.await(
+        script.table.mutate(RowMutation.create("b").setCell(FAMILY, "first", new byte[600_000])));
+
+    script.assertRejected(
+        script.table.load(
+            buildFile(
+                List.of(RowMutation.create("b").setCell(FAMILY, "second", new byte[600_000])))),
+        "together exceed");
+    load(buildFile(List.of(RowMutation.create("c").setCell(FAMILY, "second", new byte[600_000]))));
+
+    assertThat(script.await(script.table.get("b")).orElseThrow().getCells()).hasSize(1);
+    assertThat(script.scanKeys(Scan.ALL)).containsExactly("b", "c");
+  }
+
+  @Test
+  void rejectsTableWithChangeStream() {
+    script.await(
+        script.admin.alterTable(
+            TABLE, List.of(new TableChange.SetChangeRetention(Duration.ofDays(1)))));
+
+    script.assertRejected(script.table.load(createFile("loaded", "b")), "has a change stream");
+    assertThat(script.scanKeys(Scan.ALL)).isEmpty();
+  }
+
+  @Test
+  void appliesRetentionRulesFromLoadOn() {
+    changeRetention(Retention.keepVersions(1));
+    load(createFile("first", "b"));
+    load(createFile("second", "b"));
+    changeRetention(Retention.KEEP_ALL);
+    load(createFile("third", "b"));
+    load(buildFile(List.of(RowMutation.create("expired").setCell("aged", "q", 1, "value"))));
+
+    assertThat(script.readVersions("b")).containsExactly("third", "second");
+    applyChange(LayoutChange.COMPACTION);
+    assertThat(script.readVersions("b")).containsExactly("third", "second");
+    assertThat(script.scanKeys(Scan.ALL)).containsExactly("b");
+  }
+
+  @Test
+  void includesLoadedRowsInLaterSnapshotsAndBackups(@TempDir Path directory) {
+    load(createFile("first", "b"));
+    script.await(script.admin.createSnapshot(TABLE, "snapshot"));
+    load(createFile("second", "n"));
+    script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
+
+    script.await(script.admin.cloneSnapshot("snapshot", "clone"));
+    script.await(script.admin.restoreBackup(directory, "restored", BackupOptions.DEFAULT));
+
+    assertThat(script.scanValues("clone")).containsExactly("first");
+    assertThat(script.scanValues("restored")).containsExactly("first", "second");
+  }
+
+  private static RowMutation createRow(String key, String value) {
+    return RowMutation.create(key).setCell(FAMILY, "q", value);
+  }
+
+  private LoadFile buildFile(List<RowMutation> rows) {
+    var files = new ArrayList<LoadFile>();
+    var builder = new LoadFileBuilder(++lastLoadId, List.of(), files::add);
+    rows.forEach(builder::add);
+    builder.finish();
+    return files.getFirst();
+  }
+
+  private LoadFile createFile(String value, String... keys) {
+    return buildFile(Stream.of(keys).map(key -> createRow(key, value)).toList());
+  }
+
+  private static byte[] encodeFile(ByteWriter mutations, String... keys) {
+    var rows = new ByteWriter(0);
+    for (String key : keys) {
+      rows.writeField(key.getBytes(UTF_8));
+      rows.writeField(mutations.toByteArray());
+    }
+    var range = new KeyRange(ByteString.copyFromUtf8("a"), ByteString.copyFromUtf8("y"));
+    return LoadFileContent.encode(
+            /* loadId= */ 1, range, List.of("aged"), rows.getArray(), 0, rows.getLength())
+        .getBytes();
+  }
+
+  private void assertServerRejects(byte[] file, String expectedMessage) {
+    LoadRequest request =
+        LoadRequest.newBuilder()
+            .setTableId(script.getTableId())
+            .setSchemaVersion(script.getSchema().getVersion())
+            .setFile(ByteString.copyFrom(file))
+            .setOperationTimeNanos(1)
+            .build();
+    Node owner = script.findOwner("a");
+    assertThat(
+            script.simulation.awaitFailure(
+                script
+                    .cluster
+                    .createClientTransport("caller-" + expectedMessage)
+                    .call(owner.getAddress(), DataMethods.LOAD, request, TIMEOUT),
+                TIMEOUT))
+        .hasMessageContaining(expectedMessage);
+  }
+
+  private void load(LoadFile file) {
+    script.await(script.table.load(file));
+  }
+
+  private void changeRetention(Retention retention) {
+    script.await(
+        script.admin.alterTable(TABLE, List.of(new TableChange.SetRetention(FAMILY, retention))));
+  }
+
+  private void applyChange(LayoutChange change) {
+    switch (change) {
+      case NONE -> {}
+      case COMPACTION -> script.await(script.admin.compactTable(TABLE));
+      case SPLIT -> script.splitAt("m");
+      case MERGE -> {
+        script.splitAt("m");
+        mergeRegions();
+      }
+      case MOVE -> script.moveRegion("a", script.findOtherServer(script.findOwner("a")));
+      case CRASH -> script.crashOwner("a");
+    }
+  }
+
+  private void mergeRegions() {
+    script.await(
+        script.admin.mergeRegions(script.findRegion("a").id(), script.findRegion("n").id()));
+  }
+}

@@ -1,0 +1,198 @@
+package io.regionstore.importexport;
+
+import io.regionstore.client.Cell;
+import io.regionstore.client.LoadFile;
+import io.regionstore.client.LoadFileBuilder;
+import io.regionstore.client.RegionStoreException;
+import io.regionstore.client.Table;
+import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.Limits;
+import io.regionstore.protocol.LoadFileContent;
+import io.regionstore.protocol.PackedMutations;
+import io.regionstore.protocol.TimestampExemptions;
+import io.regionstore.runtime.ErrorCode;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.zip.CRC32C;
+
+/**
+ * Sorts all records, and then loads them one file at a time, while it builds the next file. Files
+ * that arrive in key order form one sorted run, which needs no compaction.
+ */
+final class BulkLoader extends ReportingConsumer implements Closeable {
+  /** A repeated load applies once, so it may outwait compactions that exceed its timeout. */
+  private static final int MAX_ATTEMPT_COUNT = 10;
+
+  private final Table table;
+  private final List<String> families;
+  private final BulkOptions bulkOptions;
+  private final RowSorter sorter;
+  private final ByteWriter packedCells = new ByteWriter(0);
+  private final CRC32C inputChecksum = new CRC32C();
+
+  /** The order of stored cells, which spares the servers a sort of each row. */
+  private final Comparator<Cell> cellOrder;
+
+  private CompletableFuture<Void> runningLoad = CompletableFuture.completedFuture(null);
+  private byte[] lastKey = {};
+  private long rowCount;
+  private long sortedRecordCount;
+  private long recordCount;
+
+  /** Written by {@link #runningLoad}, and read after its end. */
+  private int loadedFileCount;
+
+  BulkLoader(
+      Table table,
+      List<String> families,
+      ImportOptions options,
+      BulkOptions bulkOptions,
+      Progress progress) {
+    super(options, progress);
+    this.table = table;
+    this.families = families;
+    this.bulkOptions = bulkOptions;
+    sorter = new RowSorter(bulkOptions.temporaryDirectory(), RowSorter.DEFAULT_MAX_BUFFERED_BYTES);
+    cellOrder =
+        (first, second) ->
+            first.family().equals(second.family())
+                ? Arrays.compareUnsigned(first.qualifier(), second.qualifier())
+                : families.indexOf(first.family()) - families.indexOf(second.family());
+  }
+
+  /** Loads an empty file, so that a refusal by the cluster precedes the sort. */
+  void checkTable() {
+    table.load(
+        LoadFile.parse(
+            LoadFileContent.encode(
+                    /* loadId= */ 0,
+                    KeyRange.copyOf(new byte[0], new byte[1]),
+                    families,
+                    new byte[0],
+                    0,
+                    0)
+                .getBytes()));
+  }
+
+  @Override
+  void addRow(InputRow row) {
+    Cell[] cells = row.cells().toArray(new Cell[0]);
+    Arrays.sort(cells, cellOrder);
+    packedCells.truncate(0);
+    for (Cell cell : cells) {
+      if (isExport) {
+        reportFirstUnitMismatch(row.lineNumber(), cell.timestampMicros());
+      }
+      // TimestampParser checks the units, and an export is restored exactly.
+      PackedMutations.writeSetCell(
+          packedCells,
+          families.indexOf(cell.family()) + 1,
+          cell.qualifier(),
+          cell.timestampMicros() == InputRow.NO_TIMESTAMP
+              ? PackedMutations.SERVER_TIMESTAMP
+              : TimestampExemptions.encodeTimestamp(cell.timestampMicros()),
+          cell.value());
+    }
+    Limits.checkLength("row", packedCells.getLength(), Limits.MAX_MUTATION_BYTES);
+    inputChecksum.update(row.key());
+    inputChecksum.update(packedCells.getArray(), 0, packedCells.getLength());
+    try {
+      sorter.addRow(row.key(), packedCells.toByteArray());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    if (!isExport || !Arrays.equals(row.key(), lastKey)) {
+      rowCount++;
+    }
+    lastKey = row.key();
+    recordCount++;
+  }
+
+  @Override
+  long getRowCount() {
+    return rowCount;
+  }
+
+  /** Loads nothing if too many errors have stopped the reading. */
+  Importer.Result loadRows() throws IOException {
+    if (getStopLineNumber() != 0) {
+      reportNote("no row was loaded");
+      return new Importer.Result(0, getErrorCount(), getStopLineNumber());
+    }
+    reportNote(
+        "to resume this load after an interruption, repeat the command with --load-id "
+            + bulkOptions.loadId());
+    var builder = new LoadFileBuilder(computeLoadId(), families, this::startLoad);
+    try {
+      sorter.drainRows(
+          (key, cells) -> {
+            builder.addPackedCells(key, cells, cells.length);
+            sortedRecordCount++;
+          });
+      builder.finish();
+      awaitLoad();
+    } catch (RegionStoreException failure) {
+      runningLoad.exceptionally(_ -> null).join();
+      throw failure.copyWithMessage(
+          "%s. %d of the load's files had been added before, in key order"
+              .formatted(failure.getMessage(), loadedFileCount));
+    }
+    return new Importer.Result(rowCount, getErrorCount(), 0);
+  }
+
+  @Override
+  public void close() throws IOException {
+    sorter.close();
+  }
+
+  /** Other rows get another id, so that a reused {@code --load-id} cannot skip them. */
+  private long computeLoadId() {
+    String identity =
+        "%d %d %s".formatted(inputChecksum.getValue(), recordCount, bulkOptions.loadId());
+    UUID hash = UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8));
+    return hash.getMostSignificantBits() ^ hash.getLeastSignificantBits();
+  }
+
+  private void startLoad(LoadFile file) {
+    awaitLoad();
+    progress.redrawLine(() -> "loading: %d%%".formatted(100 * sortedRecordCount / recordCount));
+    runningLoad = CompletableFuture.runAsync(() -> loadFile(file));
+  }
+
+  private void loadFile(LoadFile file) {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        table.load(file);
+        loadedFileCount++;
+        return;
+      } catch (RegionStoreException failure) {
+        if (attemptCount == MAX_ATTEMPT_COUNT || !isTransient(failure)) {
+          throw failure;
+        }
+        reportNote("repeating the load of a file: " + failure.getMessage());
+      }
+    }
+  }
+
+  private static boolean isTransient(RegionStoreException failure) {
+    return failure.getCode() == ErrorCode.UNAVAILABLE
+        || failure.getCode() == ErrorCode.OUTCOME_UNKNOWN;
+  }
+
+  private void awaitLoad() {
+    try {
+      runningLoad.join();
+    } catch (CompletionException failure) {
+      throw failure.getCause() instanceof RegionStoreException cause ? cause : failure;
+    }
+  }
+}

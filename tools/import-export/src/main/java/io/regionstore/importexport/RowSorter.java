@@ -1,0 +1,125 @@
+package io.regionstore.importexport;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/**
+ * A stable external merge sort of rows by key. Memory is bounded by one buffer of rows, and by an
+ * I/O buffer for each run, whose number grows logarithmically.
+ */
+final class RowSorter implements Closeable {
+  static final int DEFAULT_MAX_BUFFERED_BYTES = 64 << 20;
+  static final int MAX_MERGE_WIDTH = 64;
+
+  /** The headers of a row's three objects, and its list element. */
+  private static final int ROW_OVERHEAD_BYTES = 72;
+
+  /** Receives rows in key order, and those of one key in the order of their addition. */
+  interface RowSink {
+    void acceptRow(byte[] key, byte[] cells) throws IOException;
+  }
+
+  private record Row(byte[] key, byte[] cells) {}
+
+  private final Path temporaryDirectory;
+  private final long maxBufferedBytes;
+  private final List<Row> bufferedRows = new ArrayList<>();
+
+  /** Oldest first. */
+  private final List<SpilledRun> runs = new ArrayList<>();
+
+  private long bufferedBytes;
+  private long spillCount;
+
+  RowSorter(Path temporaryDirectory, long maxBufferedBytes) {
+    this.temporaryDirectory = temporaryDirectory;
+    this.maxBufferedBytes = maxBufferedBytes;
+  }
+
+  /** Takes ownership of both arrays. */
+  void addRow(byte[] key, byte[] cells) throws IOException {
+    bufferedRows.add(new Row(key, cells));
+    bufferedBytes += ROW_OVERHEAD_BYTES + key.length + cells.length;
+    if (bufferedBytes >= maxBufferedBytes) {
+      spillBuffer();
+    }
+  }
+
+  /** Passes all rows to {@code sink}. Call it once. */
+  void drainRows(RowSink sink) throws IOException {
+    if (runs.isEmpty()) {
+      drainBuffer(sink);
+    } else {
+      spillBuffer();
+      mergeRuns(runs, sink);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    closeRuns(runs);
+  }
+
+  /** Also merges each full group of runs of one level. */
+  private void spillBuffer() throws IOException {
+    drainBuffer(addRun()::writeRow);
+    spillCount++;
+    for (long count = spillCount; count % MAX_MERGE_WIDTH == 0; count /= MAX_MERGE_WIDTH) {
+      SpilledRun merged = addRun();
+      List<SpilledRun> group = runs.subList(runs.size() - 1 - MAX_MERGE_WIDTH, runs.size() - 1);
+      mergeRuns(group, merged::writeRow);
+      closeRuns(group);
+    }
+  }
+
+  private SpilledRun addRun() throws IOException {
+    runs.add(SpilledRun.create(temporaryDirectory));
+    return runs.getLast();
+  }
+
+  private void drainBuffer(RowSink sink) throws IOException {
+    bufferedRows.sort((first, second) -> Arrays.compareUnsigned(first.key, second.key));
+    for (Row row : bufferedRows) {
+      sink.acceptRow(row.key, row.cells);
+    }
+    bufferedRows.clear();
+    bufferedBytes = 0;
+  }
+
+  private static void mergeRuns(List<SpilledRun> inputs, RowSink sink) throws IOException {
+    record Head(byte[] key, int runIndex) {}
+    Comparator<Head> order =
+        (first, second) -> {
+          int keyOrder = Arrays.compareUnsigned(first.key, second.key);
+          return keyOrder != 0 ? keyOrder : Integer.compare(first.runIndex, second.runIndex);
+        };
+    var heads = new PriorityQueue<>(order);
+    for (int index = 0; index < inputs.size(); index++) {
+      SpilledRun run = inputs.get(index);
+      run.startReading();
+      if (run.hasRow()) {
+        heads.add(new Head(run.readKey(), index));
+      }
+    }
+    while (!heads.isEmpty()) {
+      Head head = heads.remove();
+      SpilledRun run = inputs.get(head.runIndex);
+      sink.acceptRow(head.key, run.readCells());
+      if (run.hasRow()) {
+        heads.add(new Head(run.readKey(), head.runIndex));
+      }
+    }
+  }
+
+  private static void closeRuns(List<SpilledRun> closedRuns) throws IOException {
+    while (!closedRuns.isEmpty()) {
+      closedRuns.removeLast().close();
+    }
+  }
+}
