@@ -81,7 +81,7 @@ public final class LsmStorageEngine implements StorageEngine {
 
     var cache =
         new BlockCache(
-            environment.getEventLoop(),
+            environment,
             settings.get(StorageSettings.BLOCK_CACHE_SIZE),
             settings.get(StorageSettings.BLOCK_CACHE_GROWTH));
     compactionPacer =

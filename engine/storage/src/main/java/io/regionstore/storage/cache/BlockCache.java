@@ -1,6 +1,8 @@
 package io.regionstore.storage.cache;
 
-import io.regionstore.runtime.EventLoop;
+import static java.util.Objects.requireNonNull;
+
+import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.MetricSink;
 import io.regionstore.runtime.WeightedSemaphore;
 import io.regionstore.storage.file.BlockCodec;
@@ -8,6 +10,9 @@ import io.regionstore.storage.file.BlockHandle;
 import io.regionstore.storage.file.SortedBlock;
 import io.regionstore.storage.read.AccessPattern;
 import io.regionstore.storage.read.RequestContext;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BlockCache {
   private static final int DECODED_SHARE_DIVISOR = 3;
+  private static final int BACKGROUND_SHARE_DIVISOR = 8;
+  private static final long MAX_BACKGROUND_BYTES = 16 << 20;
   private static final long LARGE_VALUE_BUDGET_BYTES = 32 << 20;
 
   /** The uses after which a data block evicts others from the decoded tier. */
@@ -37,18 +44,23 @@ public final class BlockCache {
   private final MissRateMonitor missRate;
   private final DecodedBlockCache decodedBlocks;
   private final CompressedBlockCache compressedBlocks;
+  private final BackgroundDecoder backgroundDecoder;
   private final WeightedSemaphore largeValueBudget =
       new WeightedSemaphore("large values", LARGE_VALUE_BUDGET_BYTES);
   private long hitCount;
   private long missCount;
+  private long backgroundHitCount;
 
   /**
    * While misses are frequent, the compressed tier grows the cache by up to {@code growthFactor}.
    */
-  public BlockCache(EventLoop loop, long capacityBytes, int growthFactor) {
+  public BlockCache(Environment environment, long capacityBytes, int growthFactor) {
     long decodedBytes = capacityBytes / DECODED_SHARE_DIVISOR;
     canHoldPrefetchedBlocks = capacityBytes >= MIN_PREFETCH_CAPACITY_BYTES;
-    missRate = new MissRateMonitor(loop);
+    missRate = new MissRateMonitor(environment.getEventLoop());
+    backgroundDecoder =
+        new BackgroundDecoder(
+            environment, Math.min(MAX_BACKGROUND_BYTES, capacityBytes / BACKGROUND_SHARE_DIVISOR));
     decodedBlocks = new DecodedBlockCache(decodedBytes);
     compressedBlocks =
         new CompressedBlockCache(
@@ -67,10 +79,15 @@ public final class BlockCache {
     sink.addCounter("block.cache.hits", "Block lookups that the cache served", (double) hitCount);
     sink.addCounter(
         "block.cache.misses", "File reads that requests waited for", (double) missCount);
+    sink.addCounter(
+        "block.cache.background.hits",
+        "Hits on blocks that a background thread had decoded for a long scan",
+        (double) backgroundHitCount);
   }
 
   /** Evicts every block, and frees all slabs but one permanently. */
   public void shrink() {
+    backgroundDecoder.evictAll();
     decodedBlocks.evictAll();
     compressedBlocks.shrink();
   }
@@ -117,6 +134,15 @@ public final class BlockCache {
       return null;
     }
     hitCount++;
+    SortedBlock decodedRows =
+        context.getAccessPattern() == AccessPattern.ROWS ? backgroundDecoder.takeBlock(id) : null;
+    if (decodedRows != null) {
+      backgroundHitCount++;
+      if (decodedBlocks.hasFreeSpace(decodedRows) || tryAdmitScannedBlock(id, decodedRows)) {
+        decodedBlocks.addBlock(id, decodedRows);
+      }
+      return decodedRows;
+    }
     byte kind = BlockCodec.getKind(hit.array(), hit.offset());
     Cacheable block =
         kind == BlockCodec.DATA_KIND
@@ -141,6 +167,43 @@ public final class BlockCache {
       decodedBlocks.addBlock(id, block);
     }
     return block;
+  }
+
+  /**
+   * Starts to decode the data blocks of {@code handles}, which are in scan order, on a background
+   * thread. Does nothing if one of them is absent, or if the decoder has no space.
+   */
+  void decodeInBackground(long fileId, List<BlockHandle> handles) {
+    var encodedHandles = new ArrayList<BlockHandle>();
+    long contentBytes = 0;
+    for (BlockHandle handle : handles) {
+      if (!isDecodedOrPending(fileId, handle)) {
+        var hit = compressedBlocks.findBlock(fileId, handle.offset(), /* countsAsUse= */ false);
+        if (hit == null) {
+          return;
+        }
+        encodedHandles.add(handle);
+        contentBytes += BlockCodec.getContentLength(hit.array(), hit.offset());
+      }
+    }
+    if (backgroundDecoder.tryMakeSpace(contentBytes)) {
+      backgroundDecoder.startTask(
+          encodedHandles.stream().map(handle -> copyStoredBlock(fileId, handle)).toList());
+    }
+  }
+
+  boolean isDecodedOrPending(long fileId, BlockHandle handle) {
+    return decodedBlocks.findEntry(fileId, handle.offset()) != null
+        || backgroundDecoder.containsBlock(new BlockId(fileId, handle.offset()));
+  }
+
+  private BackgroundDecoder.StoredBlock copyStoredBlock(long fileId, BlockHandle handle) {
+    var hit =
+        requireNonNull(
+            compressedBlocks.findBlock(fileId, handle.offset(), /* countsAsUse= */ false));
+    return new BackgroundDecoder.StoredBlock(
+        new BlockId(fileId, handle.offset()),
+        Arrays.copyOfRange(hit.array(), hit.offset(), hit.offset() + handle.length()));
   }
 
   /**

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -229,6 +230,22 @@ public final class BlockLoader {
       context.releaseBlocks();
     }
     return handles.size();
+  }
+
+  /**
+   * Lets a background thread decode the data blocks of {@code partition} from {@code firstIndex}
+   * through {@code lastIndex}, which may be lower, unless the first of them needs no decoding.
+   */
+  public void decodeInBackground(
+      long fileId, SortedBlock partition, int firstIndex, int lastIndex) {
+    if (!cache.isDecodedOrPending(fileId, partition.getHandle(firstIndex, 0))) {
+      int direction = lastIndex < firstIndex ? -1 : 1;
+      cache.decodeInBackground(
+          fileId,
+          IntStream.rangeClosed(0, Math.abs(lastIndex - firstIndex))
+              .mapToObj(distance -> partition.getHandle(firstIndex + direction * distance, 0))
+              .toList());
+    }
   }
 
   /** Returns the index of a partition, or starts a load for which no request waits. */

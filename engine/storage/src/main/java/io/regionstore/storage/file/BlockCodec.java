@@ -198,6 +198,14 @@ public final class BlockCodec {
     return SortedBlock.decode(content, length);
   }
 
+  /** Decodes and inspects all rows of a verified data block, on any thread. */
+  public static SortedBlock decodeAllRows(byte[] array, int offset, long fileId) {
+    SortedBlock block = decodeDataBlock(array, offset, fileId, ArrayScope.UNPOOLED);
+    SortedBlock rows = block.isColumnar() ? block.copyBlock() : block;
+    rows.describeRows();
+    return rows;
+  }
+
   /** Decodes the verified block at {@code offset}. */
   public static Cacheable decodeBlock(byte[] array, int offset, long fileId) {
     byte kind = getKind(array, offset);

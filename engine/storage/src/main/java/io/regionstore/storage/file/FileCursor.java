@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.regionstore.protocol.PackedMutations;
 import io.regionstore.storage.WouldBlockException;
 import io.regionstore.storage.cache.BlockLoader;
+import io.regionstore.storage.read.AccessPattern;
 import io.regionstore.storage.read.RequestContext;
 import io.regionstore.storage.read.SourceCursor;
 import io.regionstore.storage.read.SourceQuery;
@@ -29,6 +30,14 @@ public final class FileCursor extends SourceCursor {
 
   /** Fewer expected blocks are left to a miss, so that prefetching does not fragment reads. */
   private static final int MIN_PREFETCH_BLOCK_COUNT = MAX_READ_AHEAD_BLOCK_COUNT / 2;
+
+  /** One background task decodes about this many rows, in at most the following block count. */
+  private static final int ROWS_PER_DECODING_TASK = 1_024;
+
+  private static final int MAX_BLOCKS_PER_DECODING_TASK = 32;
+
+  /** The tasks that run ahead of a long scan. They cover more than a long page. */
+  private static final int DECODING_TASK_COUNT = 6;
 
   private final BlockLoader loader;
   private final StoreFile file;
@@ -440,6 +449,9 @@ public final class FileCursor extends SourceCursor {
     prefetchedBlockCount = Math.max(0, prefetchedBlockCount - 1);
     if (++sequentialBlockCount >= MIN_SEQUENTIAL_BLOCK_COUNT) {
       prefetchBlocks(parent, laterBlockCount);
+      if (!countsAsUse && decodesManyWholeRows()) {
+        decodeLaterBlocks(parent);
+      }
     }
     if (returnedRowCount > 0) {
       entryIndex = query.isReverse() ? block.getEntryCount() : -1;
@@ -534,6 +546,52 @@ public final class FileCursor extends SourceCursor {
           findReadAheadIndex(index, childIndex, laterBlockCount - prefetchedBlockCount - 1);
       prefetchedBlockCount += loader.prefetchBlocks(file.getFileId(), index, childIndex, lastIndex);
     }
+  }
+
+  private boolean decodesManyWholeRows() {
+    return predictRowCount() > 2 * DECODING_TASK_COUNT * ROWS_PER_DECODING_TASK
+        && context.getAccessPattern() == AccessPattern.ROWS
+        && context.getProjection() == null
+        && query.timeFilter() == null;
+  }
+
+  /**
+   * Starts the background decoding of the next runs of blocks. Runs are aligned in their partition,
+   * so the cursor of the next page finds the same ones.
+   */
+  private void decodeLaterBlocks(SortedBlock parent) {
+    int runLength =
+        Math.clamp(ROWS_PER_DECODING_TASK / rowsPerBlock, 1, MAX_BLOCKS_PER_DECODING_TASK);
+    if (sequentialBlockCount > MIN_SEQUENTIAL_BLOCK_COUNT && blockIndex % runLength != 0) {
+      return;
+    }
+    int taskCount =
+        decodeRuns(parent, blockIndex / runLength + direction, runLength, DECODING_TASK_COUNT);
+    SortedBlock next = taskCount < DECODING_TASK_COUNT ? prefetchNextPartition() : null;
+    if (next != null) {
+      int firstRunIndex = findBoundaryChild(next, query.isReverse()) / runLength;
+      decodeRuns(next, firstRunIndex, runLength, DECODING_TASK_COUNT - taskCount);
+    }
+  }
+
+  /** Returns the number of runs of {@code index} that lie in the bounds, up to {@code maxCount}. */
+  private int decodeRuns(SortedBlock index, int firstRunIndex, int runLength, int maxCount) {
+    int minIndex = findBoundaryChild(index, /* isUpperEnd= */ false);
+    int maxIndex = findBoundaryChild(index, /* isUpperEnd= */ true);
+    for (int count = 0; count < maxCount; count++) {
+      int startIndex = (firstRunIndex + direction * count) * runLength;
+      int lowIndex = Math.max(minIndex, startIndex);
+      int highIndex = Math.min(maxIndex, startIndex + runLength - 1);
+      if (lowIndex > highIndex) {
+        return count;
+      }
+      loader.decodeInBackground(
+          file.getFileId(),
+          index,
+          query.isReverse() ? highIndex : lowIndex,
+          query.isReverse() ? lowIndex : highIndex);
+    }
+    return maxCount;
   }
 
   /** Returns the index of the next partition, or null if it is out of bounds or being loaded. */

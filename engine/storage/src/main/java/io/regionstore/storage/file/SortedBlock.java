@@ -185,7 +185,7 @@ public final class SortedBlock implements Cacheable {
     return lastCellIndex;
   }
 
-  /** Describes all rows of a data block. Call it on the event loop. */
+  /** Describes all rows of a data block. Call it on the event loop once the block is shared. */
   PlainCells describeRows() {
     if (plainCells == null) {
       var inspector = new PlainCells.Inspector();

@@ -22,8 +22,7 @@ final class BlockCacheTest {
           new Simulation(1)
               .startProcess("server", new Settings(Map.of()))
               .getContext()
-              .environment()
-              .getEventLoop(),
+              .environment(),
           /* capacityBytes= */ 300 << 10,
           /* growthFactor= */ 1);
 

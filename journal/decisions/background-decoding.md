@@ -1,0 +1,29 @@
+# Decoding ahead of a long scan
+
+## Problem
+
+One client's full scan of one region took 1.3 times as long as in 0.3.0 ([dashboard-queries](dashboard-queries.md#against-030)).
+
+**Wrong guess:** that three shards left the region a third of the block cache. A local cluster on 6 cores has one shard in each server, and the scan was as slow with a single server.
+Profiles of the scan showed the cause. Samples are of one run each on an overloaded machine, so only their ratio to the socket writes, whose work is the same, is of use.
+
+| samples on the event loop | reading the page | of that, decoding | socket writes | reading ÷ writing |
+| --- | --- | --- | --- | --- |
+| 0.3.0, zstd blocks | 1,406 | 1,098 | 838 | 1.7 |
+| Columnar blocks | 2,270 | 1,940 | 827 | 2.7 |
+| Columnar blocks, decoded ahead | 971 | 756 | 1,023 | 0.9 |
+
+Printing a columnar block's numbers as JSON takes nearly twice as long as zstd's copies. A scan's pages are sequential, so the server decoded, then sent, and then waited for the client.
+
+## Options
+
+| option | result |
+| --- | --- |
+| A faster decoder | Not tried: no method has over a tenth of its samples, and it already prints eight digits at once |
+| The client requests two pages at once | Not built: a page's first key is known only from the previous page |
+| The server computes the next page early | Not built: the page would need its own read barrier, and would be stale after a write |
+| **Background threads decode the next blocks** | Chosen. Blocks are immutable, so no guarantee is involved, and it also serves row blocks |
+
+A file cursor that expects over 12,288 further whole rows keeps six tasks of about 1,024 rows ahead of itself. Their results take at most 16 MiB, or an eighth of the cache's size.
+No request waits for a task: the event loop decodes a late block itself, which cancels it. A task decodes its blocks from last to first, so that it and a scan that catches up do not both decode all of them.
+Scans with a time range, a column selection or an aggregate of numbers decode only parts of blocks, and are unchanged.
