@@ -22,25 +22,26 @@ final class CallMemory {
   /** An entry of a batch also has an operation in the client, and may fail with an exception. */
   private static final int WRITE_FIELD_BYTES = 320;
 
+  private final GatewayMemory memory;
+  private final ConnectionUsage usage;
   private final RequestLimits limits;
-  private final long largeRequestCapacityBytes;
-  private final long readCallCapacityBytes;
   private final WeightedSemaphore.Reservation baseReservation;
   private final WeightedSemaphore.Reservation largeRequestReservation;
   private final WeightedSemaphore.Reservation parsedReservation;
   private final WeightedSemaphore.Reservation responseReservation;
 
+  /** This call's part of {@link ConnectionUsage#writeBytes}. */
+  private long writeBytes;
+
   CallMemory(GatewayMemory memory, RequestLimits limits, ConnectionUsage usage) {
+    this.memory = memory;
+    this.usage = usage;
     this.limits = limits;
-    largeRequestCapacityBytes = memory.largeRequests.getCapacityBytes();
     baseReservation =
         (limits.isRowWrite() ? memory.writeCalls : memory.readCalls).createReservation();
     largeRequestReservation = memory.largeRequests.createReservation();
     parsedReservation =
-        limits.isRowWrite()
-            ? memory.parsedWrites.createReservation()
-            : memory.parsedReads.createReservation(usage);
-    readCallCapacityBytes = memory.readCalls.getCapacityBytes();
+        (limits.isRowWrite() ? memory.parsedWrites : memory.parsedReads).createReservation(usage);
     responseReservation = memory.unsentResponses.createReservation();
   }
 
@@ -56,11 +57,12 @@ final class CallMemory {
     long largeBytes = Math.max(0, sizeBytes - MAX_SMALL_MESSAGE_BYTES);
     resizeBaseReservation(sizeBytes - largeBytes);
     // The threshold rises with a request's progress, so new requests cannot starve advanced ones.
-    if (largeBytes > 0
-        && !largeRequestReservation.tryResize(
-            largeBytes, largeRequestCapacityBytes / 3 + 4 * largeBytes)) {
+    long thresholdBytes =
+        memory.largeRequests.getCapacityBytes() / (isLightWrite() ? 2 : 3) + 4 * largeBytes;
+    if (largeBytes > 0 && !largeRequestReservation.tryResize(largeBytes, thresholdBytes)) {
       throw createExhaustionError(ErrorCode.UNAVAILABLE, largeRequestReservation);
     }
+    setWriteBytes(CALL_OVERHEAD_BYTES + sizeBytes);
   }
 
   /** Runs {@code callback} once the request may be parsed: at once, or later on {@code loop}. */
@@ -78,6 +80,7 @@ final class CallMemory {
         () -> {
           largeRequestReservation.releaseBytes();
           resizeBaseReservation(0);
+          setWriteBytes(CALL_OVERHEAD_BYTES);
           callback.run();
         });
   }
@@ -92,7 +95,8 @@ final class CallMemory {
 
   /** A rejected upload must not displace the others until its stream has closed. */
   void releaseRequest() {
-    baseReservation.tryResize(CALL_OVERHEAD_BYTES);
+    baseReservation.tryResize(CALL_OVERHEAD_BYTES, getBaseLimitBytes());
+    setWriteBytes(Math.min(writeBytes, CALL_OVERHEAD_BYTES));
     largeRequestReservation.releaseBytes();
     parsedReservation.releaseBytes();
   }
@@ -100,6 +104,7 @@ final class CallMemory {
   void releaseAll() {
     releaseRequest();
     baseReservation.releaseBytes();
+    setWriteBytes(0);
     responseReservation.releaseBytes();
   }
 
@@ -110,12 +115,29 @@ final class CallMemory {
       return true;
     }
     return parsedBytes <= MAX_SMALL_MESSAGE_BYTES
-        && baseReservation.tryResize(CALL_OVERHEAD_BYTES + parsedBytes, readCallCapacityBytes / 2);
+        && baseReservation.tryResize(
+            CALL_OVERHEAD_BYTES + parsedBytes, memory.readCalls.getCapacityBytes() / 2);
   }
 
   private void resizeBaseReservation(long requestBytes) {
-    if (!baseReservation.tryResize(CALL_OVERHEAD_BYTES + requestBytes)) {
+    if (!baseReservation.tryResize(CALL_OVERHEAD_BYTES + requestBytes, getBaseLimitBytes())) {
       throw createExhaustionError(ErrorCode.UNAVAILABLE, baseReservation);
+    }
+  }
+
+  private long getBaseLimitBytes() {
+    return limits.isRowWrite() && !isLightWrite() ? memory.regularWriteCallBytes : Long.MAX_VALUE;
+  }
+
+  /** Returns whether this call is a write, and the other writes of its connection hold little. */
+  private boolean isLightWrite() {
+    return limits.isRowWrite() && usage.writeBytes - writeBytes <= memory.maxLightConnectionBytes;
+  }
+
+  private void setWriteBytes(long sizeBytes) {
+    if (limits.isRowWrite()) {
+      usage.writeBytes += sizeBytes - writeBytes;
+      writeBytes = sizeBytes;
     }
   }
 

@@ -6,8 +6,8 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
 /**
- * What the reads of one connection use. The gateway keeps memory and permits for connections that
- * use little, so that the unread streams of others do not block them.
+ * What the calls of one connection use. The gateway keeps memory and permits for connections that
+ * use little, so that the unread streams and the write backlogs of others do not block them.
  */
 final class ConnectionUsage {
   static final Attributes.Key<ConnectionUsage> ATTRIBUTE = Attributes.Key.create("usage");
@@ -22,6 +22,9 @@ final class ConnectionUsage {
 
   /** The pages that wait for their regular pool, and may move to the spare one. */
   final SequencedSet<PageReservation> waitingPages = new LinkedHashSet<>();
+
+  /** The fixed cost and the unparsed requests of its writes. */
+  long writeBytes;
 
   /** The pages that its reads hold. */
   long pageBytes;

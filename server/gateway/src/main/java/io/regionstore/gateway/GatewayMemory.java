@@ -12,7 +12,16 @@ final class GatewayMemory {
   /** The fixed cost of each write call, and the start of its unparsed request. */
   final WeightedSemaphore writeCalls;
 
-  /** The same for all other calls. */
+  /** The rest of {@link #writeCalls} is spare, for light connections. */
+  final long regularWriteCallBytes;
+
+  /**
+   * The most {@link ConnectionUsage#writeBytes} of a light connection: an eighth of the spare
+   * bytes.
+   */
+  final long maxLightConnectionBytes;
+
+  /** As {@link #writeCalls}, for all other calls. */
   final WeightedSemaphore readCalls;
 
   /** The rest of the unparsed requests. */
@@ -34,7 +43,11 @@ final class GatewayMemory {
   final long maxPendingBytes;
 
   GatewayMemory(long heapBytes) {
-    writeCalls = new WeightedSemaphore("write calls", heapBytes / 32);
+    regularWriteCallBytes = heapBytes / 32;
+    writeCalls =
+        new WeightedSemaphore(
+            "write calls", regularWriteCallBytes + heapBytes / 256, regularWriteCallBytes);
+    maxLightConnectionBytes = heapBytes / 2048;
     readCalls = new WeightedSemaphore("read and administrative calls", heapBytes / 12);
     largeRequests = new WeightedSemaphore("large requests", heapBytes / 6, heapBytes / 12);
     parsedWrites = new WeightedSemaphore("parsed writes", heapBytes / 5, heapBytes / 7);

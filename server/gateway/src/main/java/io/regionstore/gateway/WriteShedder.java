@@ -1,7 +1,6 @@
 package io.regionstore.gateway;
 
 import io.regionstore.client.WriteSheddingPolicy;
-import io.regionstore.runtime.WeightedSemaphore;
 import java.time.Duration;
 
 /** Ends the writes to unavailable regions when writes to other regions need their memory. */
@@ -19,9 +18,9 @@ record WriteShedder(GatewayMemory memory) implements WriteSheddingPolicy {
 
   @Override
   public boolean shouldShedWrite(long unavailableNanos) {
-    WeightedSemaphore calls = memory.writeCalls;
     return (unavailableNanos >= MIN_DELAY_BEFORE_REJECTION_NANOS
-            && calls.getUsedBytes() > MAX_CALL_POOL_USAGE * calls.getCapacityBytes())
+            && memory.writeCalls.getUsedBytes()
+                > MAX_CALL_POOL_USAGE * memory.regularWriteCallBytes)
         || (unavailableNanos >= MIN_DELAY_WITH_WAITERS_NANOS && memory.parsedWrites.hasWaiters());
   }
 }
