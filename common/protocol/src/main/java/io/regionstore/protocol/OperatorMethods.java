@@ -1,12 +1,16 @@
 package io.regionstore.protocol;
 
 import io.regionstore.rpc.RpcMethod;
+import java.time.Duration;
 
 /**
  * The calls that upgrade, restart and reconfigure a running cluster. Every master and region server
  * serves them, and each is safe to repeat.
  */
 public final class OperatorMethods {
+  /** For this long after {@link #CHECK_NODE_STOP} has allowed a stop, it allows none of a peer. */
+  public static final Duration STOP_RESERVATION_TIME = Duration.ofSeconds(30);
+
   public static final RpcMethod<Empty, UpgradeStatus> GET_UPGRADE_STATUS =
       AdminMethods.defineMethod(130, "GetUpgradeStatus", Empty.parser(), UpgradeStatus.parser());
   public static final RpcMethod<Empty, ConfigurationRecord> FINALIZE_UPGRADE =

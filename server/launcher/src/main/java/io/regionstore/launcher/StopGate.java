@@ -21,6 +21,8 @@ import java.util.function.Consumer;
 public final class StopGate {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
+  private static final Duration RENEWAL_AGE = OperatorMethods.STOP_RESERVATION_TIME.dividedBy(3);
+
   private final OperatorClient client;
 
   public StopGate(RegionStoreClient client) {
@@ -60,24 +62,31 @@ public final class StopGate {
 
   private List<String> listReasons(String nodeName) {
     try {
-      NodeStopCheck check =
-          client.readFromAnyServer(
-              OperatorMethods.CHECK_NODE_STOP,
-              CheckNodeStopRequest.newBuilder().setName(nodeName).build());
+      long startNanos = System.nanoTime();
+      NodeStopCheck check = checkAndReserveStop(nodeName);
       if (check.getReasonsCount() > 0 || check.getNode().getState() == NodeSummary.State.DOWN) {
         return check.getReasonsList();
       }
-      List<String> regionReasons = listRegionReasons(nodeName);
-      return regionReasons.isEmpty()
-              && check.getNode().getIdentity().getRole() == NodeRole.FILE_SERVER
-          ? listFileReasons()
-          : regionReasons;
+      List<String> reasons = listRegionReasons(nodeName);
+      if (reasons.isEmpty() && check.getNode().getIdentity().getRole() == NodeRole.FILE_SERVER) {
+        reasons = listFileReasons();
+      }
+      // The check of a large cluster's files can outlast the reservation.
+      return reasons.isEmpty() && System.nanoTime() - startNanos > RENEWAL_AGE.toNanos()
+          ? checkAndReserveStop(nodeName).getReasonsList()
+          : reasons;
     } catch (StoreException failure) {
       if (!Futures.isTransient(failure)) {
         throw failure;
       }
       return List.of(String.valueOf(failure.getMessage()));
     }
+  }
+
+  private NodeStopCheck checkAndReserveStop(String nodeName) {
+    return client.readFromAnyServer(
+        OperatorMethods.CHECK_NODE_STOP,
+        CheckNodeStopRequest.newBuilder().setName(nodeName).build());
   }
 
   private List<String> listRegionReasons(String nodeName) {

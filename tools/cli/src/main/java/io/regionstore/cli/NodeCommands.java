@@ -41,7 +41,7 @@ final class NodeCommands {
       name = "check-stop",
       description = {
         "Check whether the cluster keeps serving if a process stops now. Exit with 1 if not.",
-        "It reserves nothing, so stop one process at a time."
+        "After a success, the checks of other processes of that role fail until it has stopped, for at most 30 s."
       },
       footer = "  regionstore node check-stop file-server-2 --wait 30m")
   static final class CheckStop extends ClientCommand {

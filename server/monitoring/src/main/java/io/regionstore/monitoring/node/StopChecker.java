@@ -9,6 +9,7 @@ import io.regionstore.protocol.NodeRole;
 import io.regionstore.protocol.NodeRoles;
 import io.regionstore.protocol.NodeStopCheck;
 import io.regionstore.protocol.NodeSummary;
+import io.regionstore.protocol.OperatorMethods;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
@@ -32,10 +33,12 @@ final class StopChecker {
 
   private final ProcessContext context;
   private final NodeQueries queries;
+  private final StopReservations reservations;
 
   StopChecker(ProcessContext context, NodeQueries queries) {
     this.context = context;
     this.queries = queries;
+    reservations = new StopReservations(context.coordinationStore());
   }
 
   /** Fails with {@code NOT_FOUND} if no node has the name {@code nodeName}. */
@@ -45,7 +48,28 @@ final class StopChecker {
             observation ->
                 queries
                     .listNodes()
-                    .thenApply(nodes -> evaluateStop(nodeName, nodes.getNodesList(), observation)));
+                    .thenApply(nodes -> evaluateStop(nodeName, nodes.getNodesList(), observation))
+                    .thenCompose(check -> reserveIfAllowed(check, observation.later)));
+  }
+
+  private CompletableFuture<NodeStopCheck> reserveIfAllowed(
+      NodeStopCheck check, Liveness liveness) {
+    if (check.getReasonsCount() > 0 || check.getNode().getState() == NodeSummary.State.DOWN) {
+      return CompletableFuture.completedFuture(check);
+    }
+    return reservations
+        .reserveOrFindHolder(check.getNode().getIdentity(), liveness)
+        .thenApply(
+            holderName ->
+                check.toBuilder()
+                    .addAllReasons(
+                        holderName.map(StopChecker::describeReservation).stream().toList())
+                    .build());
+  }
+
+  private static String describeReservation(String holderName) {
+    return "a check in the last %d s has reserved the stop of %s"
+        .formatted(OperatorMethods.STOP_RESERVATION_TIME.toSeconds(), holderName);
   }
 
   private CompletableFuture<Observation> observeNodes() {

@@ -6,17 +6,46 @@ import io.regionstore.protocol.CheckNodeStopRequest;
 import io.regionstore.protocol.NodeStopCheck;
 import io.regionstore.protocol.OperatorMethods;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StopCheckerTest extends NodeClusterFixture {
   @Test
   void allowsStopOfAnyNodeOfHealthyCluster() {
-    assertThat(NODE_NAMES).flatMap(this::listReasons).isEmpty();
+    for (String nodeName : NODE_NAMES) {
+      assertThat(listReasons(nodeName)).as(nodeName).isEmpty();
+      simulation.runFor(OperatorMethods.STOP_RESERVATION_TIME);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"coordinator", "file-server", "master", "region-server"})
+  void allowsOnlyOneOfTwoConcurrentStops(String role) {
+    List<NodeStopCheck> checks =
+        await(Futures.collectAll(List.of(checkStop(role + "-1"), checkStop(role + "-2"))));
+
+    assertThat(checks).map(NodeStopCheck::getReasonsCount).containsExactlyInAnyOrder(0, 1);
+  }
+
+  @Test
+  void reservesStopWithinItsRoleUntilNodeHasRestarted() {
+    assertThat(listReasons("file-server-1")).isEmpty();
+
+    assertThat(listReasons("file-server-2"))
+        .containsExactly("a check in the last 30 s has reserved the stop of file-server-1");
+    assertThat(listReasons("file-server-1")).isEmpty();
+    assertThat(listReasons("master-1")).isEmpty();
+
+    killNode("file-server-1");
+    startNode("file-server-1");
+    runForSeconds(10);
+    assertThat(listReasons("file-server-2")).isEmpty();
   }
 
   @ParameterizedTest

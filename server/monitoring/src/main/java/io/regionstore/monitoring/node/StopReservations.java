@@ -1,0 +1,80 @@
+package io.regionstore.monitoring.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.regionstore.coordination.CoordinationStore;
+import io.regionstore.coordination.StoredMessages;
+import io.regionstore.protocol.NodeHeartbeat;
+import io.regionstore.protocol.NodeIdentity;
+import io.regionstore.protocol.NodeRoles;
+import io.regionstore.protocol.OperatorMethods;
+import io.regionstore.protocol.StopReservationRecord;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Lets one node of each role stop at a time, between its check and the end of its heartbeats. Those
+ * heartbeats also measure a reservation's age, so no clock is compared.
+ */
+final class StopReservations {
+  private static final String PATH = "/stop-reservations/";
+  private static final long HEARTBEAT_COUNT =
+      OperatorMethods.STOP_RESERVATION_TIME.dividedBy(HeartbeatSender.HEARTBEAT_INTERVAL);
+
+  private final CoordinationStore store;
+
+  StopReservations(CoordinationStore store) {
+    this.store = store;
+  }
+
+  /**
+   * Takes or renews the reservation of {@code node}, or returns the name of the peer that has it.
+   */
+  CompletableFuture<Optional<String>> reserveOrFindHolder(NodeIdentity node, Liveness liveness) {
+    String path = PATH + NodeRoles.formatRole(node.getRole());
+    return store
+        .read(path)
+        .thenCompose(
+            stored -> {
+              Optional<String> holderName =
+                  stored
+                      .map(
+                          it ->
+                              StoredMessages.parse(
+                                  StopReservationRecord.parser(), it.value(), path))
+                      .filter(record -> isActive(record, liveness))
+                      .map(StopReservationRecord::getNodeName)
+                      .filter(name -> !name.equals(node.getName()));
+              if (holderName.isPresent()) {
+                return completedFuture(holderName);
+              }
+              byte[] value = createRecord(node.getName(), liveness).toByteArray();
+              CompletableFuture<Boolean> write =
+                  stored.isPresent()
+                      ? store.compareAndSet(path, stored.get().version(), value)
+                      : store.create(path, value);
+              return write.thenCompose(
+                  isStored ->
+                      isStored
+                          ? completedFuture(Optional.empty())
+                          : reserveOrFindHolder(node, liveness));
+            });
+  }
+
+  private static StopReservationRecord createRecord(String nodeName, Liveness liveness) {
+    NodeHeartbeat heartbeat =
+        liveness.heartbeatsByName().getOrDefault(nodeName, NodeHeartbeat.getDefaultInstance());
+    return StopReservationRecord.newBuilder()
+        .setNodeName(nodeName)
+        .setStartNanos(heartbeat.getStartNanos())
+        .setExpirySequenceNumber(heartbeat.getSequenceNumber() + HEARTBEAT_COUNT)
+        .build();
+  }
+
+  private static boolean isActive(StopReservationRecord record, Liveness liveness) {
+    NodeHeartbeat heartbeat = liveness.heartbeatsByName().get(record.getNodeName());
+    return heartbeat != null
+        && heartbeat.getStartNanos() == record.getStartNanos()
+        && heartbeat.getSequenceNumber() < record.getExpirySequenceNumber();
+  }
+}
