@@ -274,11 +274,7 @@ public final class LoadHandler {
 
   /** Bounds the merged rows by the largest row of each file, because a load reads no row. */
   private void checkRowSizes(RegionRecord record, List<FileReference> files, KeyRange rowRange) {
-    long storedBytes =
-        record.getFilesList().stream()
-            .filter(file -> rowRange.overlaps(KeyRange.of(file)))
-            .mapToLong(FileReference::getMaxRowBytes)
-            .sum();
+    long storedBytes = computeMaxStoredRowBytes(record, rowRange);
     long loadedBytes = files.stream().mapToLong(FileReference::getMaxRowBytes).max().orElse(0);
     long maxRowBytes = host.settings().get(StorageSettings.MAX_ROW_SIZE);
     if (storedBytes > 0 && storedBytes + loadedBytes > maxRowBytes) {
@@ -291,6 +287,23 @@ public final class LoadHandler {
                   StorageSettings.MAX_ROW_SIZE.key(),
                   maxRowBytes));
     }
+  }
+
+  /** A row has parts only in the files that contain its key, so disjoint files do not add up. */
+  private static long computeMaxStoredRowBytes(RegionRecord record, KeyRange range) {
+    List<FileReference> files =
+        record.getFilesList().stream().filter(file -> range.overlaps(KeyRange.of(file))).toList();
+    // The sum rises only at a lower bound.
+    return files.stream()
+        .map(FileReference::getLowerBound)
+        .mapToLong(
+            key ->
+                files.stream()
+                    .filter(file -> KeyRange.of(file).contains(key))
+                    .mapToLong(FileReference::getMaxRowBytes)
+                    .sum())
+        .max()
+        .orElse(0);
   }
 
   private static void installRecord(Region region, RegionRecord record, List<FileReference> files) {

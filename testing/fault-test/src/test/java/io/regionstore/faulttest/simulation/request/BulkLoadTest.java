@@ -187,6 +187,17 @@ class BulkLoadTest {
   }
 
   @Test
+  void addsUpRowSizesOnlyOfOverlappingFiles() {
+    String largeValue = "x".repeat(400 << 10);
+    Stream.of("b", "c", "d", "d").forEach(key -> load(createFile(largeValue, key)));
+
+    load(createFile("small", "a", "z"));
+
+    assertThat(script.scanKeys(Scan.ALL)).containsExactly("a", "b", "c", "d", "z");
+    script.assertRejected(script.table.load(createFile(largeValue, "d")), "storage.max-row-size");
+  }
+
+  @Test
   void rejectsFileThatNoBuilderWouldWrite() {
     var cell = new ByteWriter(0);
     PackedMutations.writeSetCell(cell, 1, new byte[0], 1, new byte[0]);
