@@ -55,6 +55,8 @@ public final class ServerDirectory {
 
   private static final Duration STARTUP_POLL_INTERVAL = Duration.ofMillis(200);
 
+  private static final Duration MIN_URGENT_PROBE_INTERVAL = Duration.ofMillis(100);
+
   private final ProcessContext context;
   private final Catalog catalog;
   private final boolean isForwardingEnabled;
@@ -65,12 +67,14 @@ public final class ServerDirectory {
   private final CompletableFuture<Void> discovery = new CompletableFuture<>();
   private CompletableFuture<Void> listing = Futures.completedVoid();
   private long pollCount;
+  private long nextUrgentProbeNanos;
   private boolean hasLocalLogServer;
   private boolean isStopped;
 
   ServerDirectory(ProcessContext context, Catalog catalog) {
     this.context = context;
     this.catalog = catalog;
+    this.nextUrgentProbeNanos = context.environment().getEventLoop().getMonotonicNanos();
     RandomGenerator random = context.environment().getRandom();
     this.isForwardingEnabled = context.settings().get(FileServiceSettings.APPEND_FORWARDING);
     this.logPlacement =
@@ -167,6 +171,21 @@ public final class ServerDirectory {
               .whenComplete((_, failure) -> discovery.complete(null));
     }
     return listing;
+  }
+
+  /** Probes some unresponsive servers, so that a blocked caller need not wait for the next poll. */
+  void probeUnresponsiveServers() {
+    long nowNanos = context.environment().getEventLoop().getMonotonicNanos();
+    if (nowNanos - nextUrgentProbeNanos < 0) {
+      return;
+    }
+    nextUrgentProbeNanos = nowNanos + MIN_URGENT_PROBE_INTERVAL.toNanos();
+    var servers = new ArrayList<>(serversByName.values());
+    servers.removeIf(server -> server.isResponsive() || server.isDeclaredLost());
+    Collections.shuffle(servers, context.environment().getRandom());
+    servers.stream()
+        .limit(PROBES_PER_POLL)
+        .forEach(server -> Futures.logFailure(server.probeStatus(), "probing " + server.getName()));
   }
 
   /**
