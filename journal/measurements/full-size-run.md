@@ -74,3 +74,10 @@ The faults were to meet the full load on a second table, but the wait for that g
 - Evictions do not help when stolen time moves between machines, and each costs a flush.
 - A generator's main thread, which lists the regions, takes 80 to 100% of a core.
 - In a cold start, 12 s pass between a master's claim and its activation.
+
+## The third run
+
+**Question.** Neither run had ten undisturbed minutes at 80,000 rows/s, and one machine cannot run 600 servers. What are the percentiles of such a run,
+and what do a power loss with stale clients, a master failover and a cold start cost at the full load? If the targets are missed while other tenants take CPU time,
+does half the density meet them? Does a cold start get shorter when the region servers of a host start one after another, behind its file server?
+The machines are those of the first run, which is the smallest cluster that has the targets' size.
