@@ -1,7 +1,10 @@
 package io.regionstore.faulttest;
 
 import io.regionstore.coordination.ReleaseAuthentication;
+import io.regionstore.launcher.Polling;
 import io.regionstore.launcher.ProcessStatus;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -11,33 +14,71 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.Stat;
+import org.jspecify.annotations.Nullable;
 
-/** Finds a coordinator whose data has diverged, which clients notice only by chance. */
+/**
+ * Finds a coordinator whose data has diverged, which clients notice only by chance.
+ *
+ * <p>A tree is read one record at a time, and a cluster with a replica never stops writing. So a
+ * record that is written during a sample can differ in that sample. A diverged one differs in all.
+ */
 final class CoordinatorComparison {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final int SESSION_TIMEOUT_MILLIS = 20_000;
+  private static final int MAX_REPORTED_PATHS = 10;
 
   /** ZooKeeper's own records, and the disk epochs, which change in an idle cluster too. */
   private static final Set<String> SKIPPED_PATHS = Set.of("/zookeeper", "/file-service/servers");
 
-  private CoordinatorComparison() {}
+  /** The paths that have differed in every complete sample, or null before the first one. */
+  private @Nullable Set<String> differingPaths;
 
-  /** Waits until every one of {@code coordinators} holds the same records, or throws. */
+  /** Waits until each record has been equal on all {@code coordinators}, or throws. */
   static void awaitEqualData(List<ProcessStatus> coordinators) {
-    FaultyCluster.waitUntil(
+    var comparison = new CoordinatorComparison();
+    if (!Polling.waitUntil(
         TIMEOUT,
-        "all coordinators to hold the same records",
-        () -> {
-          List<Optional<Map<String, String>>> trees =
-              coordinators.parallelStream()
-                  .map(CoordinatorComparison::readTree)
-                  .distinct()
-                  .toList();
-          return trees.size() == 1 && trees.getFirst().isPresent();
-        });
+        () ->
+            comparison.addSample(
+                coordinators.parallelStream().map(CoordinatorComparison::readTree).toList()))) {
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE,
+          "waited %d s for all coordinators to hold the same records: %s"
+              .formatted(TIMEOUT.toSeconds(), comparison.describeDifference()));
+    }
+  }
+
+  /**
+   * Compares one tree of each coordinator, unless one is empty. Returns whether each path has now
+   * been equal in at least one complete sample.
+   */
+  boolean addSample(List<Optional<Map<String, String>>> sample) {
+    if (sample.stream().anyMatch(Optional::isEmpty)) {
+      return false;
+    }
+    List<Map<String, String>> trees = sample.stream().map(Optional::orElseThrow).toList();
+    if (differingPaths == null) {
+      differingPaths =
+          trees.stream()
+              .flatMap(tree -> tree.keySet().stream())
+              .collect(Collectors.toCollection(TreeSet::new));
+    }
+    differingPaths.removeIf(
+        path -> trees.stream().map(tree -> tree.get(path)).distinct().count() == 1);
+    return differingPaths.isEmpty();
+  }
+
+  String describeDifference() {
+    return differingPaths == null
+        ? "no attempt could read all of them"
+        : "path_count=%d differed in every attempt, starting with %s"
+            .formatted(
+                differingPaths.size(), differingPaths.stream().limit(MAX_REPORTED_PATHS).toList());
   }
 
   /** Returns the member's own copy of each record, or empty if the read was disturbed. */
@@ -65,13 +106,22 @@ final class CoordinatorComparison {
     for (String name : client.getChildren(parent.isEmpty() ? "/" : parent, false)) {
       String path = parent + "/" + name;
       if (!SKIPPED_PATHS.contains(path)) {
-        var stat = new Stat();
-        byte[] value = Objects.requireNonNullElse(client.getData(path, false, stat), new byte[0]);
-        records.put(path, stat.getVersion() + ":" + HexFormat.of().formatHex(value));
-        if (stat.getNumChildren() > 0) {
-          readChildren(client, path, records);
-        }
+        readSubtree(client, path, records);
       }
+    }
+  }
+
+  private static void readSubtree(ZooKeeper client, String path, Map<String, String> records)
+      throws KeeperException, InterruptedException {
+    try {
+      var stat = new Stat();
+      byte[] value = Objects.requireNonNullElse(client.getData(path, false, stat), new byte[0]);
+      records.put(path, stat.getVersion() + ":" + HexFormat.of().formatHex(value));
+      if (stat.getNumChildren() > 0) {
+        readChildren(client, path, records);
+      }
+    } catch (KeeperException.NoNodeException deletedAfterListing) {
+      records.remove(path);
     }
   }
 }
