@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,10 +48,11 @@ class RandomFaultTest {
     assertThat(acknowledgedBytes).isGreaterThan(SEED_COUNT * 100_000L);
   }
 
-  @Test
-  void replaysExactlyFromSeed() {
-    var first = new Scenario(1, /* isForwarded= */ true);
-    var second = new Scenario(1, /* isForwarded= */ true);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replaysExactlyFromSeed(boolean isForwarded) {
+    var first = new Scenario(1, isForwarded);
+    var second = new Scenario(1, isForwarded);
     first.run();
     second.run();
 

@@ -14,6 +14,7 @@ import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.PackedMutations;
 import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.RowEntryCursor;
+import io.regionstore.protocol.WriteResponse;
 import io.regionstore.simulation.NetworkRule;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -101,6 +102,28 @@ class OperationIdTimeTest extends ClockScenario {
 
     assertThat(
             script.writeRowEntry("row", /* clientId= */ 1, idTimeNanos, delete).getRejectionsList())
+        .extracting(Rejection::getReason)
+        .containsExactly(Rejection.Reason.STALE_OPERATION_ID);
+  }
+
+  @Test
+  void repeatsNoWriteWhoseDeduplicationRecordWasDiscarded() {
+    var delete = new ByteWriter(0);
+    PackedMutations.writeDeleteRow(delete);
+    long idTimeNanos =
+        script.writeRowEntry("row", RowEntryCursor.NO_CLIENT_ID, 0, delete).getUptimeMicros()
+            * 1_000;
+    assertThat(
+            script.writeRowEntry("row", /* clientId= */ 1, idTimeNanos, delete).getRejectionsList())
+        .isEmpty();
+    script.simulation.runFor(Duration.ofMinutes(6));
+    compactTable();
+    script.put("row", "later");
+
+    WriteResponse retry = script.writeRowEntry("row", /* clientId= */ 1, idTimeNanos, delete);
+
+    assertThat(script.get("row")).contains("later");
+    assertThat(retry.getRejectionsList())
         .extracting(Rejection::getReason)
         .containsExactly(Rejection.Reason.STALE_OPERATION_ID);
   }

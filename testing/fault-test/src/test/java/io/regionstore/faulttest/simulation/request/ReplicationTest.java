@@ -30,6 +30,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code ReplicationWorkload} covers splits, merges, moves and faults. */
 class ReplicationTest {
@@ -134,6 +136,31 @@ class ReplicationTest {
         Retention.keepVersions(1));
 
     assertThat(target.readVersions("a")).containsExactly("kept");
+  }
+
+  /** In each round, the replica adopts new limits and compacts before it has the earlier writes. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void convergesUnderRandomVersionLimits(long seed) {
+    var random = new Random(seed);
+    createReplica();
+    source.splitAt("key-4");
+    for (int round = 0; round < 5; round++) {
+      NetworkRule partition = dropMessagesFromOwner("key-" + random.nextInt(8));
+      for (int step = 0; step < 3; step++) {
+        mutateRandomVersions(random);
+        alterSource(
+            new TableChange.SetRetention(FAMILY, Retention.keepVersions(1 + random.nextInt(4))));
+      }
+      simulation.runFor(Duration.ofSeconds(random.nextInt(20)));
+      target.await(target.admin.compactTable(TABLE));
+      partition.remove();
+      if (random.nextBoolean()) {
+        target.crashOwner("key-0");
+      }
+      simulation.runFor(Duration.ofSeconds(15));
+      assertEqualTables();
+    }
   }
 
   @Test
@@ -375,15 +402,7 @@ class ReplicationTest {
   private void compactReplicaBehindRuleChange(RowMutation earlierWrite, Retention newRule) {
     createReplica();
     assertEqualTables();
-    String ownerHost = source.findOwner("a").getAddress().host();
-    NetworkRule partition =
-        simulation
-            .getNetwork()
-            .dropMessages(
-                source
-                    .cluster
-                    .matchMessagesWith(target.cluster)
-                    .and(message -> message.source().host().equals(ownerHost)));
+    NetworkRule partition = dropMessagesFromOwner("a");
     source.await(source.table.mutate(earlierWrite));
     alterSource(new TableChange.SetRetention(FAMILY, newRule));
     simulation.runFor(Duration.ofSeconds(20));
@@ -392,6 +411,31 @@ class ReplicationTest {
     target.await(target.admin.compactTable(TABLE));
     partition.remove();
     simulation.runFor(Duration.ofSeconds(30));
+  }
+
+  /** Drops the messages from the source's owner of {@code key} to the target cluster. */
+  private NetworkRule dropMessagesFromOwner(String key) {
+    String ownerHost = source.findOwner(key).getAddress().host();
+    return simulation
+        .getNetwork()
+        .dropMessages(
+            source
+                .cluster
+                .matchMessagesWith(target.cluster)
+                .and(message -> message.source().host().equals(ownerHost)));
+  }
+
+  private void mutateRandomVersions(Random random) {
+    for (int index = 0; index < 20; index++) {
+      RowMutation mutation = RowMutation.create("key-" + random.nextInt(8));
+      long timestampMicros = 1L + random.nextInt(6);
+      source.await(
+          source.table.mutate(
+              random.nextInt(3) == 0
+                  ? mutation.deleteColumn(
+                      FAMILY, new byte[] {'q'}, timestampMicros, timestampMicros + 1)
+                  : mutation.setCell(FAMILY, "q", timestampMicros, "value-" + random.nextInt())));
+    }
   }
 
   private long createReplica() {

@@ -143,6 +143,20 @@ class ShardsTest {
     assertThat(listEpochs()).isEqualTo(expectedEpochs);
   }
 
+  @Test
+  void reassignsAllShardsOfPausedProcessWithinPlainTimeout() {
+    script.simulation.runFor(Duration.ofSeconds(5));
+    Node paused = servers.getFirst();
+
+    paused.getProcess().pause();
+    script.simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(script.listRegions())
+        .hasSize(REGION_COUNT)
+        .map(RegionInfo::serverName)
+        .doesNotContain(paused.getName(), "");
+  }
+
   private List<Long> listEpochs() {
     return script.listRegions().stream().map(RegionInfo::epoch).toList();
   }
