@@ -106,7 +106,7 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
     inputChecksum.update(row.key());
     inputChecksum.update(packedCells.getArray(), 0, packedCells.getLength());
     try {
-      sorter.addRow(row.key(), packedCells.toByteArray());
+      sorter.addRow(row.key(), packedCells.getArray(), packedCells.getLength());
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

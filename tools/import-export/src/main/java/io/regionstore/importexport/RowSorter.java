@@ -17,24 +17,18 @@ final class RowSorter implements Closeable {
   static final int DEFAULT_MAX_BUFFERED_BYTES = 64 << 20;
   static final int MAX_MERGE_WIDTH = 64;
 
-  /** The headers of a row's three objects, and its list element. */
-  private static final int ROW_OVERHEAD_BYTES = 72;
-
   /** Receives rows in key order, and those of one key in the order of their addition. */
   interface RowSink {
     void acceptRow(byte[] key, byte[] cells) throws IOException;
   }
 
-  private record Row(byte[] key, byte[] cells) {}
-
   private final Path temporaryDirectory;
   private final long maxBufferedBytes;
-  private final List<Row> bufferedRows = new ArrayList<>();
+  private final RowBuffer buffer = new RowBuffer();
 
   /** Oldest first. */
   private final List<SpilledRun> runs = new ArrayList<>();
 
-  private long bufferedBytes;
   private long spillCount;
 
   RowSorter(Path temporaryDirectory, long maxBufferedBytes) {
@@ -42,11 +36,10 @@ final class RowSorter implements Closeable {
     this.maxBufferedBytes = maxBufferedBytes;
   }
 
-  /** Takes ownership of both arrays. */
-  void addRow(byte[] key, byte[] cells) throws IOException {
-    bufferedRows.add(new Row(key, cells));
-    bufferedBytes += ROW_OVERHEAD_BYTES + key.length + cells.length;
-    if (bufferedBytes >= maxBufferedBytes) {
+  /** Copies {@code key}, and the first {@code length} bytes of {@code cells}. */
+  void addRow(byte[] key, byte[] cells, int length) throws IOException {
+    buffer.addRow(key, cells, length);
+    if (buffer.isFull(maxBufferedBytes)) {
       spillBuffer();
     }
   }
@@ -54,7 +47,7 @@ final class RowSorter implements Closeable {
   /** Passes all rows to {@code sink}. Call it once. */
   void drainRows(RowSink sink) throws IOException {
     if (runs.isEmpty()) {
-      drainBuffer(sink);
+      buffer.drainRows(sink);
     } else {
       spillBuffer();
       mergeRuns(runs, sink);
@@ -68,7 +61,7 @@ final class RowSorter implements Closeable {
 
   /** Also merges each full group of runs of one level. */
   private void spillBuffer() throws IOException {
-    drainBuffer(addRun()::writeRow);
+    buffer.drainRows(addRun()::writeRow);
     spillCount++;
     for (long count = spillCount; count % MAX_MERGE_WIDTH == 0; count /= MAX_MERGE_WIDTH) {
       SpilledRun merged = addRun();
@@ -81,15 +74,6 @@ final class RowSorter implements Closeable {
   private SpilledRun addRun() throws IOException {
     runs.add(SpilledRun.create(temporaryDirectory));
     return runs.getLast();
-  }
-
-  private void drainBuffer(RowSink sink) throws IOException {
-    bufferedRows.sort((first, second) -> Arrays.compareUnsigned(first.key, second.key));
-    for (Row row : bufferedRows) {
-      sink.acceptRow(row.key, row.cells);
-    }
-    bufferedRows.clear();
-    bufferedBytes = 0;
   }
 
   private static void mergeRuns(List<SpilledRun> inputs, RowSink sink) throws IOException {

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RowSorterTest {
   /** The sizes cause two levels of intermediate merges, one, none, and no spill. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2_000, 100_000, 10_000_000})
+  @ValueSource(ints = {1, 1_000, 50_000, 10_000_000})
   void sortsStablyByUnsignedKey(int maxBufferedBytes, @TempDir Path directory) throws IOException {
     var random = new Random(1);
     var expectedRows = new ArrayList<Map.Entry<String, String>>();
@@ -24,9 +24,14 @@ class RowSorterTest {
       for (int index = 0;
           index < RowSorter.MAX_MERGE_WIDTH * RowSorter.MAX_MERGE_WIDTH + 100;
           index++) {
-        String key = (random.nextBoolean() ? "é" : "e") + random.nextInt(300);
+        String key =
+            (random.nextBoolean() ? "é" : "e")
+                + "\0".repeat(random.nextInt(12))
+                + random.nextInt(20)
+                + "\0".repeat(random.nextInt(3));
         expectedRows.add(Map.entry(key, "row-" + index));
-        sorter.addRow(key.getBytes(UTF_8), ("row-" + index).getBytes(UTF_8));
+        byte[] cells = ("row-" + index).getBytes(UTF_8);
+        sorter.addRow(key.getBytes(UTF_8), cells, cells.length);
       }
       sorter.drainRows(
           (key, cells) ->

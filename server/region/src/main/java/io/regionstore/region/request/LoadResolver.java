@@ -17,6 +17,7 @@ import io.regionstore.storage.StorageSettings;
 import io.regionstore.storage.row.Canonicalizer;
 import io.regionstore.storage.row.KeyBounds;
 import io.regionstore.storage.row.Slice;
+import java.util.stream.IntStream;
 
 /**
  * Validates every row of a load file by the rules of a write, and converts the rows of one key
@@ -28,6 +29,7 @@ final class LoadResolver {
   private final long assignedTimestampMicros;
   private final long maxRowBytes;
   private final int[] familyIds;
+  private final boolean hasSameFamilyIds;
   private final MutationCursor mutations = new MutationCursor();
   private final MutationValidator validator;
   private final Canonicalizer canonicalizer = new Canonicalizer();
@@ -45,6 +47,8 @@ final class LoadResolver {
     this.assignedTimestampMicros = assignedTimestampMicros;
     this.maxRowBytes = maxRowBytes;
     familyIds = file.getFamilies().stream().mapToInt(this::getFamilyId).toArray();
+    hasSameFamilyIds =
+        IntStream.range(0, familyIds.length).allMatch(index -> familyIds[index] == index + 1);
     validator = new MutationValidator(mutations, () -> nowMicros);
   }
 
@@ -89,19 +93,21 @@ final class LoadResolver {
       throw createError("it has no cell");
     }
     resolvedCells.truncate(0);
-    mutations.reset(cells.getArray(), cells.getOffset(), cells.getLength());
-    while (mutations.advance()) {
-      int familyIndex = mutations.getFamilyId() - 1;
-      if (mutations.getType() != MutationType.SET_CELL) {
-        throw createError("it has a " + mutations.getType() + ", and a load only adds cells");
+    if (hasSameFamilyIds) {
+      resolvedCells.writeBytes(cells.getArray(), cells.getOffset(), cells.getLength());
+    } else {
+      mutations.reset(cells.getArray(), cells.getOffset(), cells.getLength());
+      while (mutations.advance()) {
+        checkCell();
+        PackedMutations.writeWithFamily(
+            resolvedCells, mutations, familyIds[mutations.getFamilyId() - 1]);
       }
-      if (familyIndex < 0 || familyIndex >= familyIds.length) {
-        throw createError("the file lists no family at familyIndex=" + familyIndex);
-      }
-      PackedMutations.writeWithFamily(resolvedCells, mutations, familyIds[familyIndex]);
     }
     mutations.reset(resolvedCells.getArray(), 0, resolvedCells.getLength());
     while (mutations.advance()) {
+      if (hasSameFamilyIds) {
+        checkCell();
+      }
       validator.validateMutation(schema);
       if (mutations.getTimestampMicros() == PackedMutations.SERVER_TIMESTAMP) {
         mutations.setTimestampMicros(assignedTimestampMicros);
@@ -114,6 +120,16 @@ final class LoadResolver {
               .formatted(delta.getLength(), StorageSettings.MAX_ROW_SIZE.key(), maxRowBytes));
     }
     return delta;
+  }
+
+  /** Checks the current mutation, which has a family id of the file. */
+  private void checkCell() {
+    if (mutations.getType() != MutationType.SET_CELL) {
+      throw createError("it has a " + mutations.getType() + ", and a load only adds cells");
+    }
+    if (mutations.getFamilyId() < 1 || mutations.getFamilyId() > familyIds.length) {
+      throw createError("the file lists no family for familyId=" + mutations.getFamilyId());
+    }
   }
 
   /** Marks {@code delta} as later than the retention rules that were retired. */
