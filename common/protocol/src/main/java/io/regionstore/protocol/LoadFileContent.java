@@ -115,6 +115,21 @@ public final class LoadFileContent {
     return reader;
   }
 
+  /** Returns whether a cell asks the server to assign its timestamp. */
+  public boolean hasServerTimestamp() {
+    var cells = new MutationCursor();
+    for (ByteReader rows = openRows(); rows.hasRemaining(); ) {
+      rows.skipBytes(rows.readVarint());
+      int length = rows.readVarint();
+      for (cells.reset(bytes, rows.skipBytes(length), length); cells.advance(); ) {
+        if (cells.getTimestampMicros() == PackedMutations.SERVER_TIMESTAMP) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   /** Returns the file of the rows in {@code part}, which lies in the file's range. */
   public LoadFileContent narrowTo(KeyRange part) {
     if (part.equals(range)) {

@@ -45,6 +45,11 @@ public enum TimestampUnit {
         && Long.bitCount(timestamp) > 1;
   }
 
+  /** Returns whether {@code timestamp} lies between 1979 in seconds and 2286 in milliseconds. */
+  public static boolean mayBeSecondsOrMilliseconds(long timestamp) {
+    return timestamp >= 300_000_000L && timestamp < 10_000_000_000_000L;
+  }
+
   /** Returns whether {@code timestampMicros} is after the year 2099. */
   public static boolean followsProbableYears(long timestampMicros) {
     return timestampMicros >= PROBABLE_END_SECONDS * MICROSECONDS.unitsPerSecond;

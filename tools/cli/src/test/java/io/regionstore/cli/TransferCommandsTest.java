@@ -124,6 +124,25 @@ class TransferCommandsTest {
   }
 
   @Test
+  void bulkImportSkipsRecordsWithInvalidTimestamps() throws IOException {
+    cluster
+        .execute("table create aged --family f:max-age=100d --millisecond-timestamps")
+        .expectSuccess();
+    Path file =
+        writeFile(
+            "van,time,state\na,2090-01-01T00:00:00Z,idle\nb,2090-01-01T00:00:00.0005Z,idle\nc,1970-01-20T00:00:00Z,idle\n");
+
+    CommandResult result =
+        cluster.execute(
+            "import aged %s --key-columns van --timestamp-column time --bulk".formatted(file));
+
+    assertThat(result.exitStatus()).isEqualTo(1);
+    assertThat(result.errors())
+        .contains("line 3: the table has millisecond", "line 4: timestamp=", "2 row(s)");
+    assertThat(cluster.queryField("scan aged", "key")).containsExactly("a");
+  }
+
+  @Test
   void rejectsTimestampInWrongUnitOnEveryPath() throws IOException {
     cluster.execute("table create units --family f:max-versions=1:max-age=100d").expectSuccess();
     Path file = writeFile("van,time,state\nvan-1,1799222400000,stale\n");

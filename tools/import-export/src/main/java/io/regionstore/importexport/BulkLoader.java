@@ -1,21 +1,28 @@
 package io.regionstore.importexport;
 
 import io.regionstore.client.Cell;
+import io.regionstore.client.FamilyDefinition;
 import io.regionstore.client.LoadFile;
 import io.regionstore.client.LoadFileBuilder;
 import io.regionstore.client.RegionStoreException;
+import io.regionstore.client.Retention;
 import io.regionstore.client.Table;
+import io.regionstore.client.TableDefinition;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.LoadFileContent;
 import io.regionstore.protocol.PackedMutations;
 import io.regionstore.protocol.TimestampExemptions;
+import io.regionstore.protocol.TimestampUnit;
 import io.regionstore.runtime.ErrorCode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -33,6 +40,7 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
   private static final int MAX_ATTEMPT_COUNT = 10;
 
   private final Table table;
+  private final TableDefinition definition;
   private final List<String> families;
   private final BulkOptions bulkOptions;
   private final RowSorter sorter;
@@ -53,13 +61,14 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
 
   BulkLoader(
       Table table,
-      List<String> families,
+      TableDefinition definition,
       ImportOptions options,
       BulkOptions bulkOptions,
       Progress progress) {
     super(options, progress);
     this.table = table;
-    this.families = families;
+    this.definition = definition;
+    families = definition.families().stream().map(FamilyDefinition::name).toList();
     this.bulkOptions = bulkOptions;
     sorter = new RowSorter(bulkOptions.temporaryDirectory(), RowSorter.DEFAULT_MAX_BUFFERED_BYTES);
     cellOrder =
@@ -89,6 +98,7 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
     Arrays.sort(cells, cellOrder);
     packedCells.truncate(0);
     for (Cell cell : cells) {
+      checkTimestamp(cell);
       if (isExport) {
         reportFirstUnitMismatch(row.lineNumber(), cell.timestampMicros());
       }
@@ -108,7 +118,7 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
     try {
       sorter.addRow(row.key(), packedCells.getArray(), packedCells.getLength());
     } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
+      throw createSortError(failure);
     }
     if (!isExport || !Arrays.equals(row.key(), lastKey)) {
       rowCount++;
@@ -117,13 +127,43 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
     recordCount++;
   }
 
+  /** A server would reject the cell's whole file, and could not name its line. */
+  private void checkTimestamp(Cell cell) {
+    long timestampMicros = cell.timestampMicros();
+    if (definition.hasMillisecondTimestamps() && timestampMicros % 1000 > 0) {
+      throw new IllegalArgumentException(
+          "the table has millisecond granularity, and timestamp=%d is not a multiple of 1000"
+              .formatted(timestampMicros));
+    }
+    if (TimestampUnit.mayBeSecondsOrMilliseconds(timestampMicros)
+        && isExpiredByAge(
+            definition.families().get(families.indexOf(cell.family())).retention(),
+            Duration.between(
+                Instant.EPOCH.plus(timestampMicros, ChronoUnit.MICROS), Instant.now()))) {
+      throw new IllegalArgumentException(
+          "timestamp=%d lies in 1970, beyond the age limit of family '%s', so it probably has a wrong unit"
+              .formatted(timestampMicros, cell.family()));
+    }
+  }
+
+  private static boolean isExpiredByAge(Retention rule, Duration age) {
+    return switch (rule) {
+      case Retention.MaxAge(var maxAge) -> age.compareTo(maxAge) > 0;
+      case Retention.AnyOf(var rules) ->
+          rules.stream().anyMatch(operand -> isExpiredByAge(operand, age));
+      case Retention.AllOf(var rules) ->
+          rules.stream().allMatch(operand -> isExpiredByAge(operand, age));
+      case Retention.KeepAll _, Retention.MaxVersions _ -> false;
+    };
+  }
+
   @Override
   long getRowCount() {
     return rowCount;
   }
 
   /** Loads nothing if too many errors have stopped the reading. */
-  Importer.Result loadRows() throws IOException {
+  Importer.Result loadRows() {
     if (getStopLineNumber() != 0) {
       reportNote("no row was loaded");
       return new Importer.Result(0, getErrorCount(), getStopLineNumber());
@@ -140,6 +180,8 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
           });
       builder.finish();
       awaitLoad();
+    } catch (IOException failure) {
+      throw createSortError(failure);
     } catch (RegionStoreException failure) {
       runningLoad.exceptionally(_ -> null).join();
       throw failure.copyWithMessage(
@@ -152,6 +194,14 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
   @Override
   public void close() throws IOException {
     sorter.close();
+  }
+
+  private UncheckedIOException createSortError(IOException failure) {
+    return new UncheckedIOException(
+        new IOException(
+            "cannot sort the rows in %s: %s. Name a directory with more space in --temporary-directory"
+                .formatted(bulkOptions.temporaryDirectory(), failure.getMessage()),
+            failure));
   }
 
   /** Other rows get another id, so that a reused {@code --load-id} cannot skip them. */

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
-import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
 import java.util.List;
@@ -81,23 +80,16 @@ public final class Importer {
       BulkOptions bulkOptions,
       Progress progress)
       throws IOException {
-    List<String> families =
-        client.getAdmin().lookUpTable(tableName).families().stream()
-            .map(FamilyDefinition::name)
-            .toList();
+    TableDefinition definition = client.getAdmin().lookUpTable(tableName);
+    List<String> families = definition.families().stream().map(FamilyDefinition::name).toList();
     try (var loader =
-        new BulkLoader(client.getTable(tableName), families, options, bulkOptions, progress)) {
+        new BulkLoader(client.getTable(tableName), definition, options, bulkOptions, progress)) {
       loader.checkTable();
       readRecords(input, options, families, loader);
       return loader.loadRows();
     } catch (IllegalArgumentException exception) {
       throw new StoreException(
           ErrorCode.INVALID_ARGUMENT, exception.getMessage() + ". No row was loaded");
-    } catch (UncheckedIOException exception) {
-      throw new IOException(
-          "cannot write the sorted rows to %s: %s. Name a directory with more space in --temporary-directory"
-              .formatted(bulkOptions.temporaryDirectory(), exception.getCause()),
-          exception);
     }
   }
 

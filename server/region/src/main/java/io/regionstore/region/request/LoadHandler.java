@@ -12,6 +12,7 @@ import io.regionstore.protocol.LoadFileContent;
 import io.regionstore.protocol.LoadRequest;
 import io.regionstore.protocol.LoadResponse;
 import io.regionstore.protocol.LoadedRange;
+import io.regionstore.protocol.PackedMutations;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.Replicas;
@@ -182,15 +183,22 @@ public final class LoadHandler {
   }
 
   private CompletableFuture<List<FileReference>> writeFiles(Attempt attempt, TableSchema schema) {
-    var resolver =
-        new LoadResolver(
-            attempt.file,
-            schema,
-            host.cluster().getClusterTimeMicros(),
-            host.timestamps().assignTimestampMicros(schema),
-            host.settings().get(StorageSettings.MAX_ROW_SIZE));
-    return Futures.computeInBackground(
-            host.environment(), () -> resolver.resolveRows(attempt.range))
+    return Futures.computeInBackground(host.environment(), attempt.file::hasServerTimestamp)
+        .thenApply(
+            hasServerTimestamp ->
+                new LoadResolver(
+                    attempt.file,
+                    schema,
+                    host.cluster().getClusterTimeMicros(),
+                    // Explicit timestamps need no confirmed cluster time.
+                    hasServerTimestamp
+                        ? host.timestamps().assignTimestampMicros(schema)
+                        : PackedMutations.SERVER_TIMESTAMP,
+                    host.settings().get(StorageSettings.MAX_ROW_SIZE)))
+        .thenCompose(
+            resolver ->
+                Futures.computeInBackground(
+                    host.environment(), () -> resolver.resolveRows(attempt.range)))
         .thenCompose(
             rows ->
                 host.engine()

@@ -68,7 +68,7 @@ final class MutationValidator {
       if (schema.hasPendingSchemaChange() && canExpireCell(schema, timestampMicros)) {
         Retention.checkNoPendingRelaxation(schema);
       }
-      if (TimestampUnitCheck.mayBeSecondsOrMilliseconds(timestampMicros)
+      if (TimestampUnit.mayBeSecondsOrMilliseconds(timestampMicros)
           && RowMerger.isExpired(
               mutations.getFamilyId(), timestampMicros, schema, clusterTimeMicros.getAsLong())) {
         throw TimestampUnitCheck.createExpiryError(

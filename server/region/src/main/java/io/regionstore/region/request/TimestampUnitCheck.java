@@ -12,17 +12,7 @@ import io.regionstore.storage.row.Retention;
  * only the server can reject it.
  */
 final class TimestampUnitCheck {
-  /** The year 1979 in seconds. */
-  private static final long MIN_TIMESTAMP = 300_000_000L;
-
-  /** The year 2286 in milliseconds. */
-  private static final long MAX_TIMESTAMP = 10_000_000_000_000L;
-
   private TimestampUnitCheck() {}
-
-  static boolean mayBeSecondsOrMilliseconds(long timestamp) {
-    return timestamp >= MIN_TIMESTAMP && timestamp < MAX_TIMESTAMP;
-  }
 
   /**
    * Rejects {@code timestamp}, which is probably in nanoseconds, if {@code family} has an age

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.client.AsyncTable;
 import io.regionstore.client.Condition;
+import io.regionstore.client.LoadFileBuilder;
 import io.regionstore.client.Retention;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.TableDefinition;
@@ -245,6 +246,21 @@ class ClockCorrectionTest extends ClockScenario {
 
     stepClocks(Duration.ZERO);
     script.put("row", "value");
+    assertThat(script.readVersions("row")).containsExactly("value");
+  }
+
+  @Test
+  void loadsExplicitTimestampsWhileNoneIsAssigned() {
+    setRetention(Retention.keepFor(Duration.ofSeconds(30)));
+    restartCluster(CLOCK_ERROR.negated());
+    stepClocks(CLOCK_ERROR.negated());
+
+    var builder =
+        new LoadFileBuilder(
+            /* loadId= */ 1, List.of(), file -> script.await(script.table.load(file)));
+    builder.add(RowMutation.create("row").setCell(FAMILY, "q", 4_000_000_000_000_000L, "value"));
+    builder.finish();
+
     assertThat(script.readVersions("row")).containsExactly("value");
   }
 
