@@ -41,6 +41,9 @@ final class ShardMembership {
   private boolean isRegistering;
   private long registrationId;
 
+  /** The id of the last registration that has succeeded, or 0. */
+  private long lastServerId;
+
   ShardMembership(
       ProcessContext process,
       long firstRegistrationId,
@@ -93,7 +96,8 @@ final class ShardMembership {
           ShardStatus.Incarnation.JOINED;
       case Joining(long joiningId) when joiningId == serverId -> ShardStatus.Incarnation.JOINING;
       // A heartbeat can overtake the response to the registration.
-      case Unregistered _ when isRegistering -> ShardStatus.Incarnation.JOINING;
+      case Unregistered _ when isRegistering && serverId != lastServerId ->
+          ShardStatus.Incarnation.JOINING;
       default -> ShardStatus.Incarnation.ENDED;
     };
   }
@@ -122,6 +126,7 @@ final class ShardMembership {
         .thenCompose(
             response -> {
               state = new Joining(response.getServerId());
+              lastServerId = response.getServerId();
               registrationId++;
               // No change of rights before the registration has waited for this incarnation.
               return policyRefresh

@@ -10,9 +10,11 @@ import io.regionstore.client.TableChange;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
 import io.regionstore.faulttest.simulation.SimulatedCluster;
+import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.rpc.Address;
+import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.SimulatedNetwork;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
@@ -142,6 +144,28 @@ class PartialPartitionTest {
     assertThat(script.get("a")).contains("value");
     assertThat(Duration.ofNanos(script.simulation.getNowNanos() - startNanos))
         .isLessThan(Duration.ofMillis(1500));
+  }
+
+  @Test
+  void successorRecoversFencedServerWhoseRegistrationIsPending() {
+    script.put("a", "value");
+    Node master = script.cluster.getActiveMaster();
+    NetworkRule registrations =
+        network.dropMessages(NetworkRule.matchRequests(ClusterMethods.REGISTER));
+    // The master fences the owner's log, and cannot commit the revocation.
+    network.dropMessages(
+        message ->
+            message.source().equals(master.getAddress())
+                && message.method().name().equals("AppendLogSegment"));
+    partitionNode(master, List.of(owner));
+    script.simulation.runUntil(() -> registrations.getMatchCount() > 0, Duration.ofSeconds(5));
+    long startNanos = script.simulation.getNowNanos();
+
+    master.getProcess().kill();
+
+    assertThat(script.get("a")).contains("value");
+    assertThat(Duration.ofNanos(script.simulation.getNowNanos() - startNanos))
+        .isLessThan(Duration.ofSeconds(1));
   }
 
   @Test
