@@ -3,7 +3,7 @@
 ## Problem
 
 At 600 servers the master's event loop was 85% busy, mostly with listings and reports, and splits waited for it. A failover with 400,000 regions extrapolated to 25 s.
-[`bench control-plane`](../../docs/scaling.md#ten-times-the-design-point) was written to measure that size.
+[`bench control-plane`](../measurements/ten-times-the-design-point.md) was written to measure that size.
 
 ## Runs
 

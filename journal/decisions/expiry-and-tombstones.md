@@ -75,7 +75,7 @@ The region no longer reaches the limit, but it stays near 100 files, and **misse
 
 ## Smaller windows
 
-The runs above left no margin. Later ones measured a file server's replica files every 0.1 s, [as docs/scaling.md describes](../../docs/scaling.md#expiry), and so included the file format and
+The runs above left no margin. Later ones measured a file server's replica files every 0.1 s, [as docs/scaling.md describes](../measurements/hundred-days.md#expiry), and so included the file format and
 the merge that closes a window. These are the median and peak space of one region with wrong timestamps and no series prefix, in one run each:
 
 | | 2 flushes a second | 10 flushes a second |

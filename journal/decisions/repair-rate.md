@@ -22,7 +22,7 @@ Sources needed a throttle of their own. In a cluster that has just grown from 3 
 | 60 | 55.8 | 57.1 |
 
 On 12 virtual machines, a dead server was repaired at 242 MB/s before, with a write p99 of 19 ms, and at 561 MB/s afterwards, with 26 ms.
-[The other runs](../../docs/scaling.md#100-days-of-data) are single runs too. Two earlier ones reached only 445 MB/s (dead) and 522 MB/s (replaced): 22 writers had overloaded
+[The other runs](../measurements/hundred-days.md) are single runs too. Two earlier ones reached only 445 MB/s (dead) and 522 MB/s (replaced): 22 writers had overloaded
 the disk while they filled it, so it held half as much, and the first and last copies were much of the 6 to 8 s.
 
 ## Scrubbing

@@ -31,7 +31,7 @@ The scenarios could not judge a redesign of failover, so they were repaired firs
 
 ## The baseline of 7cceb033
 
-The driver was `bc07d7ca`, or `cec23528` in the runs marked *alone*. [tail-latency.md](../../docs/tail-latency.md#method) has the machine.
+The driver was `bc07d7ca`, or `cec23528` in the runs marked *alone*. [tail-latency.md](fault-scenarios-before-0.4.md#method) has the machine.
 To save time, the other fault runs went two at a time, on separate CPUs and one disk, with `--clients 8`, and machine faults with `--recovery 10s`.
 **The runs alone were the best of their scenario with a full log,** so judge a change only in a new alternating series.
 Every read was checked and every row audited, without a violation.

@@ -45,6 +45,13 @@ In the 75 s after that, the median second's write p99 was 54 ms, with 0.4 stolen
 | `bulk` on 6 machines; on 24, rows/s | 1,044,000 and 1,189,000; 2,568,000, which is 54 to 62% of linear | 926,000; 2,629,000 |
 | Evictions; false failovers | 930; 2 shards | 223; none |
 
+```sh
+regionstore bench fleet --table fleet --partition 1/24 --rate 33334 --vehicles 20000 --regions 192 \
+  --clients 2 --no-splits --warmup 50s --duration 45s
+regionstore bench workload bulk --table OWN --closed-loop 8 --warmup 15s --duration 15s
+```
+
+A row took about 48 µs of CPU time in region and file servers. On the 600 lean servers, one sample gave 550 µs in region servers and 130 in file servers.
 Half of the cores were idle. Every batch reaches every machine, so the machine with the most stolen time probably sets the latency. No run without it confirms that.
 
 ## The second run

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The targets of docs/tail-latency.md, as limits on the fields of a scenario's report. */
+/** The targets of docs/performance.md, as limits on the fields of a scenario's report. */
 final class ScenarioTargets {
   private record Target(String fieldName, boolean isUpperLimit, double limit) {
     boolean isMetBy(double value) {

@@ -1,27 +1,27 @@
-# Tail latency
+# Fault scenarios of 0.3.0, and of 0.4.0 during its development
 
-These are the results of the [overload and fault scenarios](reference/benchmarks.md#overload-and-fault-scenarios), with default settings.
-The load is 168,000 rows/s, which is 60% of the [rate that 8 cores roughly sustain](performance.md). No run had a wrong result, and **most targets are missed**.
+These are the results of the [overload and fault scenarios](../../docs/reference/benchmarks.md#overload-and-fault-scenarios), with default settings.
+The load is 168,000 rows/s, which is 60% of the [rate that 8 cores roughly sustain](../../docs/performance.md). No run had a wrong result, and **most targets are missed**.
 
 **Run a cluster at a rate that it can sustain without one machine, and restart it at a time of low load.** A new JVM compiles for about half a minute, and is slow meanwhile.
 
 A stall is the longest time from when an operation was due until it ended, so it includes the backlog.
 
-This version's figures are from several commits and short runs. Each link has the method.
+The figures of 0.4.0 are from several commits and short runs. Each link has the method.
 
 | scenario | target | each run |
 | --- | --- | --- |
-| [A killed region server](../journal/decisions/failover-stall.md#results) | Stall of 300 ms | 199; 349; 228 ms, and 288 to 423 ms in six earlier runs |
-| [Its return](../journal/decisions/log-followers.md#a-later-series) | No second with a p99 above 100 ms | 77; 55; 59 ms |
-| [A slow server](../journal/decisions/log-followers.md#a-later-series) | p99 within 50 ms after 5 s | 2; 2; 2 s |
-| [A power loss](../journal/decisions/failover-stall.md#results) | 500 ms | 271; 283; 288 ms, with an optimization that was then reverted |
-| [A partition](../journal/decisions/failover-stall.md#results) | 500 ms | 376; 355; 279 ms |
-| [A paused machine with the leaders](../journal/decisions/failover-stall.md#results) | 1 s | 651; 708; 592 ms |
-| [A power loss with the leaders](../journal/decisions/failover-stall.md#results) | 1 s | 860; 748; 659 ms |
-| [A rolling restart](../journal/decisions/restarts-under-load.md#results) | No second with a p99 above 100 ms | 889 ms before a fix of the warm-up, and 1.4 s after it on a busy host. No operation failed |
-| [A restart of all processes](../journal/decisions/restarts-under-load.md#results) | Serving in 6 s | 5.8; 7.7 s on a busy host |
+| [A killed region server](../decisions/failover-stall.md#results) | Stall of 300 ms | 199; 349; 228 ms, and 288 to 423 ms in six earlier runs |
+| [Its return](../decisions/log-followers.md#a-later-series) | No second with a p99 above 100 ms | 77; 55; 59 ms |
+| [A slow server](../decisions/log-followers.md#a-later-series) | p99 within 50 ms after 5 s | 2; 2; 2 s |
+| [A power loss](../decisions/failover-stall.md#results) | 500 ms | 271; 283; 288 ms, with an optimization that was then reverted |
+| [A partition](../decisions/failover-stall.md#results) | 500 ms | 376; 355; 279 ms |
+| [A paused machine with the leaders](../decisions/failover-stall.md#results) | 1 s | 651; 708; 592 ms |
+| [A power loss with the leaders](../decisions/failover-stall.md#results) | 1 s | 860; 748; 659 ms |
+| [A rolling restart](../decisions/restarts-under-load.md#results) | No second with a p99 above 100 ms | 889 ms before a fix of the warm-up, and 1.4 s after it on a busy host. No operation failed |
+| [A restart of all processes](../decisions/restarts-under-load.md#results) | Serving in 6 s | 5.8; 7.7 s on a busy host |
 | Its backlog | p99 within 50 ms after 25 s | 56 s; over 60 s, with 169 failed operations |
-| [1.5 and 3 times the capacity](../journal/decisions/backlog.md) | Goodput of 90% | 91 and 101%; 88% |
+| [1.5 and 3 times the capacity](../decisions/backlog.md) | Goodput of 90% | 91 and 101%; 88% |
 
 ## Release 0.3.0
 
@@ -60,7 +60,7 @@ bench/run-scenarios --build "$(scripts/build-release 0.3.0)"
 Five region servers, five file servers, two masters and three coordinators shared 8 cores of a virtual machine with 32 AMD EPYC cores and one disk.
 Each run had a new cluster. The overloads ran alone, with 24 cores for the generator, and their capacity was 340,000 to 527,000 rows/s.
 Most other runs had 8 cores for the generator, and shared the disk with a second run on the other 16. In no event was the generator more than 68% saturated.
-[The journal](../journal/measurements/failover-measurement.md) has every run.
+[The journal](failover-measurement.md) has every run.
 
 ## Other scenarios
 
