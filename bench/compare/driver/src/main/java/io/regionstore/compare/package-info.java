@@ -1,4 +1,4 @@
-/** Runs the benchmark workloads on HBase and Cassandra, and tabulates the results of a comparison. */
+/** Runs the benchmark workloads on HBase and Cassandra, and tabulates the results. */
 @NullMarked
 package io.regionstore.compare;
 
