@@ -286,6 +286,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [One absent ZooKeeper record deleted replicas, logs and files](bugs/one-absent-record-deletes-data.md)
 - [Oversized regions of one row stop all splits by size on their shard](bugs/one-row-regions-starve-splits.md)
 - [A split stalls for over 2 s although every role has its quorum](bugs/overlapping-faults-prolong-failure-detection.md)
+- [Splits and merges stall for over 2 s in 9-minute fault tests](bugs/stalls-in-long-fault-tests.md)
 - [One oversized administrative request killed both masters](bugs/oversized-request-kills-masters.md)
 - [Two of three region servers that reached no file server kept their regions](bugs/partitioned-majority-keeps-its-regions.md)
 - [A master that loses its region servers in turn fences all of them, and keeps its term](bugs/partitioned-master-fences-every-server.md)

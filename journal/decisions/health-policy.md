@@ -83,7 +83,7 @@ A simulated pause stops the probes' thread too. Tests that used it for a busy pr
 ## Limits
 
 - A real pause of over 150 ms can now cost a failover, where it used to cost only its duration.
-- A machine that fails within 10 s of an overload or of its own earlier pause is detected later, after up to 6 s. `SuccessivePausesTest.recoversWithin2SecondsFromEightPauses` takes 2.9 s, down from 5.9 s, and is expected to fail.
+- A machine that fails within 10 s of an overload or of its own earlier pause is detected later, after up to 6 s. [A later change](../bugs/stalls-in-long-fault-tests.md) limits that to the first 2 s, and to 1 s afterwards. `SuccessivePausesTest.recoversWithin2SecondsFromEightPauses` takes 2.9 s, down from 5.9 s, and is expected to fail.
 - The first verdict has no earlier delay to learn from, and a process without a second observer has the full timeout.
 - Above 160 processes, each gets its heartbeat only in every second round or later, which adds up to 300 ms at 600.
 - One blocked event loop gets all shards of its process fenced.

@@ -117,3 +117,32 @@ Both builds support level 3, so the refusal of an old release was not part of it
 The seconds above 100 ms follow the stop of a region server, when its drain and the new JVM's start share the cores with the load, and the restart of a master. `overload` was not measured again.
 
 Untried: keeping other threads off saturated loops' CPUs only after the start, pacing a drain, and the cost of the cheaper inlining ratios at the peak.
+
+## Safepoints cause false failovers
+
+These runs had five region servers and five file servers on 6 CPUs, and the generator on 2, at 84,000 rows/s. The machine's other CPUs were saturated, so they show causes and are no measurement of the targets.
+
+One rolling restart of the changes of `c22314a8` had no failed operation, and a worst second with a p99 of 977 ms. 81 of its 230 seconds were above 100 ms, with the CPUs over 90% busy in most of them.
+The worst second was **a false failover**: a region server was silent for 142 ms, 47 s after its start, when its longer timeout had ended. Another stall of 1 s coincided with the followers' insertion after a false suspicion. A third, of 1.6 s, is unexplained.
+Three of eight later starts under load also had a false failover. The two that were traced stalled for 1.6 and 2.1 s.
+
+The JVM's log of safepoints shows silences of that length. A region server took up to 442 ms to reach a safepoint, which also stops the thread that responds to probes.
+Beside two spinning processes on one CPU, one at the nice value 12 waited 120 ms for each turn at the median, and up to 228. That was 48 ms at nice 8, and 24 at nice 5. A time slice of 0.1 ms changed nothing, with a tick of 4 ms.
+
+| nice value of the background threads; of the optimizing compiler | of about 330 safepoints in 90 s, those reached after over 125 ms | the longest wait, ms | write p99, ms |
+| --- | --- | --- | --- |
+| 12; 12, the default | 4; 3; 7 | 198; 170; 442 | 655; 99; 309 |
+| 7; 12 | 0; 0 | 77; 104 | 124; 903 |
+| 7; 7 | 1 | 131 | 191 |
+
+So the background threads probably cause most of the long waits. **The default is unchanged,** because the latencies are too noisy to show the cost of nice 7, and [a lower priority has helped](background-pacing.md) at high rates.
+The next step is an alternating series at the sustained rate on an idle machine, with `-XX:JavaPriority1_To_OSPriority=7`.
+
+**A follower that ends its insertion at the owner's next shipment gained nothing, and was not kept.** It inserted slices of 2 MiB after a suspicion.
+With a pause of 60 ms of one server every 4 s, the write p99 was 128 ms with it and 90 ms without, in one pair. An owner ships only about every 130 ms, and a warm follower has finished by then.
+
+## The recovery from an overload
+
+One run at `c22314a8` had the servers on 5 CPUs and the generator on 3, with twice the capacity of 167,000 rows/s. The p99 stayed within 50 ms only after 17 s, but the backlog was gone after 3 s.
+The later seconds had 52 to 133 ms, while flushes and the compilers ran and the host withheld up to 0.4 cores. No region moved, no server rejected a write for its memory or log, and no compaction ran.
+The generator was saturated during the overload. **No cause was found that a change could remove,** and the restart of all processes was not examined again.
