@@ -4,7 +4,7 @@
 
 One client's full scan of one region took 1.3 times as long as in 0.3.0 ([dashboard-queries](dashboard-queries.md#against-030)).
 
-**Wrong guess:** that three shards left the region a third of the block cache. A local cluster on 6 cores has one shard in each server, and the scan was as slow with a single server.
+**Wrong guess:** that three shards left the region a third of the block cache. A local cluster on 6 cores has one shard in each server, and a single server decoded as slowly.
 Profiles of the scan showed the cause. Samples are of one run each on an overloaded machine, so only their ratio to the socket writes, whose work is the same, is of use.
 
 | samples on the event loop | reading the page | of that, decoding | socket writes | reading ÷ writing |
@@ -27,3 +27,15 @@ Printing a columnar block's numbers as JSON takes nearly twice as long as zstd's
 A file cursor that expects over 12,288 further whole rows keeps six tasks of about 1,024 rows ahead of itself. Their results take at most 16 MiB, or an eighth of the cache's size.
 No request waits for a task: the event loop decodes a late block itself, which cancels it. A task decodes its blocks from last to first, so that it and a scan that catches up do not both decode all of them.
 Scans with a time range, a column selection or an aggregate of numbers decode only parts of blocks, and are unchanged.
+
+## Figures
+
+**The gain in elapsed time is not established.** The series on a quiet machine [was lost](../measurements/comparison-0.4.md). This one ran alternately on 3 server cores and 1 client core of a machine with a load average of 46 to 69.
+Cells are the medians of `bench queries --queries full-scan --readings 100`, in ms.
+
+| 0.3.0 | before | after |
+| --- | --- | --- |
+| 1,297; 1,684; 1,112 | 1,222; 1,198; 1,371 | 1,604; 955; 1,058 |
+
+The ranges overlap, and the series does not even reproduce the regression. The profiles are the only evidence: about three quarters of the decoding left the event loop.
+The scan's total CPU time did not fall. In samples per socket write, reading and background decoding together rose from 2.7 to 3.0.

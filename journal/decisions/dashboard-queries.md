@@ -111,7 +111,7 @@ The client was the same. Cells are the medians of each run in ms. The last colum
 
 An aggregate is thus 4 to 6 times as fast as the scan that it replaces, over loopback and without the client's parsing. A day has only 100 rows of a vehicle here, so its query decodes about twice its rows.
 
-**A full scan is 1.3 times slower than in 0.3.0**, in both block formats, while the engine decodes them equally fast. The suspect, not verified, is that three shards leave one region a third of the block cache.
+**A full scan is 1.3 times slower than in 0.3.0**, in both block formats, while the engine decodes them equally fast. The suspect, not verified, is that three shards leave one region a third of the block cache. That guess [was wrong](background-decoding.md).
 A scan's pages are also strictly sequential, so decoding never overlaps the transfer. Decoding the next page's blocks ahead is the next thing to try.
 
 Beside `bench fleet` at 80,000 rows/s on 10 cores, with a continuous aggregate for part of the run, the fleet's p99 was 21.8 and 20.9 ms for writes, and 13.2 and 13.1 ms for reads.

@@ -1,6 +1,8 @@
-# Comparison with HBase
+# The comparisons of versions 0.1 to 0.3 with HBase
 
-regionstore's [280,000 rows/s](performance.md#the-main-job) on an ordinary host, with splits, is **4.4 times** the closed-loop peak of `hbase-hsync` without splits: 63,230 rows/s at 105 µs a row.
+[comparison-0.4](comparison-0.4.md) has later runs. The commands are those of their time.
+
+regionstore's [280,000 rows/s](../../docs/performance.md) on an ordinary host, with splits, is **4.4 times** the closed-loop peak of `hbase-hsync` without splits: 63,230 rows/s at 105 µs a row.
 regionstore waits for an fsync on two of three replicas, and `hbase-hsync` on all three. That is one run of HBase with the full fleet on 8 cores of a quieter host, where regionstore had just held 400,000 rows/s. Its two-minute warm-up overlapped the last audit.
 
 ```sh
@@ -26,7 +28,7 @@ default, `hbase-hflush`, after none.
 
 The generator had 12 other cores. The fleet had 100,000 vehicles, and ran for 20 s with splits
 or 15 s without. The other workloads ran for 10 s. These runs are too short to show a sustained rate, which
-[performance.md](performance.md) has.
+[performance.md](../../docs/performance.md) has.
 
 | measure | regionstore | `hbase-hsync` | `hbase-hflush` | ratios | quiet host: regionstore (ratios) | target |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -125,7 +127,7 @@ With version 0.1, each system ran `cold-reads` once, on 21 million rows, which i
 regionstore served **68,675** gets a second at a p99 of 12 ms. `hbase-hflush` served **9,864 to 15,261** in each measured second, at p99s of 90 to 205 ms.
 HBase's figures are from its progress lines, because the timeout ended its audit. Its heap was only 1 GiB, and it may still have been compacting the preload.
 
-Version 0.2 is [no slower](../journal/decisions/read-path.md#cold-reads-against-version-01).
+Version 0.2 is [no slower](../decisions/read-path.md#cold-reads-against-version-01).
 
 ```sh
 make compare COMPARE_ARGS="--scenarios cold-reads --repeats 1 --systems hbase-hflush,regionstore --memory-mib 1024 \
