@@ -88,3 +88,43 @@ The faults were to meet the full load on a second table, but the wait for that g
 and what do a power loss with stale clients, a master failover and a cold start cost at the full load? If the targets are missed while other tenants take CPU time,
 does half the density meet them? Does a cold start get shorter when the region servers of a host start one after another, behind its file server?
 The machines are those of the first run, which is the smallest cluster that has the targets' size.
+
+Commit `32046251`, with 1,100 MiB of heap for each region server. It is the first run with ten undisturbed minutes at the full rate. A range covers the five generators.
+
+| | 600 servers, 80,000 rows/s, 10 minutes | half the density: 300 servers, 40,000 rows/s, 150 s |
+| --- | --- | --- |
+| Write p50; p99, ms | 31 to 36; **232 to 278** | 44 to 53; **234 to 241** |
+| The median second's write p99, ms | 68 to 77 | 109 to 121 |
+| Read p99, ms | **53 to 113** | **65 to 81** |
+| Split stall p50; maximum, ms | 27 to 38; **138 to 602** | 20 to 37; 40 to 172 |
+| Idle cores, of a machine's 8 | 4.0 | 4.8 |
+| Stolen cores: mean; the worst machine | 0.48; 1.4 | 0.68; 2.6 |
+| Evictions; moves for balance | 2,361; 1,016 | 1,237; 421 |
+| Servers fenced | None, and one during the preload | None |
+| Audited rows, with no failure or violation | 71 million | 17 million |
+
+**The targets are missed, and half the density does not help.** That run used the same machines with 12 lean servers each, and 20,000 regions.
+The latency follows the machine that loses the most CPU time to other tenants. For windows of 30 s:
+
+| stolen cores on the worst machine | windows, of 25 in both runs | the median second's write p99, ms |
+| --- | --- | --- |
+| Under 2.5 | 13 | 36 to 63, and once 101 |
+| 2.5 to 3.5 | 7 | 73 to 136 |
+| Over 3.5 | 5 | 146 to 214 |
+
+The correlation is 0.80 in the first run and 0.98 in the second. Most slow windows also had evictions, so the runs do not separate the stolen time's own cost from theirs.
+No window was free of stolen time, and so nothing shows that dedicated machines would meet the targets. A run without evictions is the next experiment.
+
+The faults met 80,000 rows/s on a second table of 3,000 regions, beside the idle 40,000. No operation failed, no audit found a violation, and `check` passed.
+
+| fault | result |
+| --- | --- |
+| A machine is cut off and loses power as 50,000 stale clients start | Its last log was fenced within 1.1 s. A generator's worst second had a p99 of 1.4 to 1.5 s. The stale clients' p99 was 2.3 s, and their slowest operation took **4.0 s** |
+| The master is killed | The worst second's p99 was 110 to 146 ms. The failover's duration is unknown: the later power loss removed that part of the log |
+| That machine returns | The worst second's p99 was 1.2 to **2.1 s**, for an unknown cause |
+| A machine pauses | 1.2 to 1.4 s |
+| All machines lose power, and start without load | 40,342 of the 40,420 regions were online after 23.5 s, and all after **26.2 s**, by listings that take 3 s each |
+| The same, with a host's region servers 0.25 s apart | All after 27.3 s, so the start script stays as it is |
+
+**The 90 s before a preload** are the benchmark's check that its partition is empty, as five thread dumps showed. A scan visits its regions one after another, which for 8,000 empty ones is a round trip and a read barrier each.
+The balancer made 3,064 moves before the measurement.
