@@ -11,6 +11,7 @@ One entry per design decision: the problem, the options and their numbers.
 | --- | --- |
 | [absent-replicas](decisions/absent-replicas.md) | Why a seal waits for an absent replica, and the evidence that avoids the wait |
 | [apply-before-durable](decisions/apply-before-durable.md) | Applying a write at once, and delaying the responses until it is durable |
+| [background-decoding](decisions/background-decoding.md) | Decoding ahead of a long scan |
 | [background-pacing](decisions/background-pacing.md) | Pacing flushes and compactions, a cache that grows, and what limits the main job |
 | [backlog](decisions/backlog.md) | Draining a backlog |
 | [backup-jobs](decisions/backup-jobs.md) | Backups as cluster jobs |
@@ -116,6 +117,7 @@ One entry per design decision: the problem, the options and their numbers.
 | [split-guards](decisions/split-guards.md) | Merging a byte about once while regions split |
 | [stampede](decisions/stampede.md) | Releasing 50,000 clients with stale locations at once |
 | [standby-master](decisions/standby-master.md) | A standby that follows the metadata log |
+| [stop-reservations-and-write-fairness](decisions/stop-reservations-and-write-fairness.md) | Stop reservations, fair write memory in gateways, and pruning during a restore |
 | [storage-engine](decisions/storage-engine.md) | The memtable, store files and compaction |
 | [store-file-recycling](decisions/store-file-recycling.md) | Why freeing disk blocks delayed commits |
 | [template-codec](decisions/template-codec.md) | A codec for rows that resemble their predecessors |
@@ -125,6 +127,7 @@ One entry per design decision: the problem, the options and their numbers.
 | [unpacking](decisions/unpacking.md) | When to rewrite a packed file |
 | [warm-starts](decisions/warm-starts.md) | Warm starts |
 | [warm-up](decisions/warm-up.md) | Why the first reads stalled writes too, and the requests that a region server runs at its start |
+| [weighted-semaphore-and-error-reasons](decisions/weighted-semaphore-and-error-reasons.md) | One weighted semaphore, and typed error reasons |
 | [write-ahead-log](decisions/write-ahead-log.md) | Group commit, read barriers and segment rolls |
 | [write-linger](decisions/write-linger.md) | Combining a busy client's single-row writes |
 
@@ -136,9 +139,12 @@ Benchmark runs, soaks and independent checks.
 | --- | --- |
 | [baseline](measurements/baseline.md) | The first complete run, with which later measurements are compared |
 | [checks-of-0.2](measurements/checks-of-0.2.md) | The results of all independent checks before release 0.2.0 |
+| [checks-of-0.4](measurements/checks-of-0.4.md) | Independent checks of 0.4.0: upgrades, outside APIs, bulk load and promises |
 | [clock-regression-search](measurements/clock-regression-search.md) | A search for clock errors that are harmless only in 0.3.0 |
 | [clock-rule-comparison](measurements/clock-rule-comparison.md) | A comparison of the clock rules with those of 0.3.0 |
 | [codec-and-group-commit-check](measurements/codec-and-group-commit-check.md) | A check of the template codec, forwarded appends and the group commit |
+| [combined-history-check](measurements/combined-history-check.md) | Recorded histories with all new features together |
+| [comparison-0.4](measurements/comparison-0.4.md) | Version 0.4 against HBase, Cassandra and the first working version |
 | [cost-of-correctness-fixes](measurements/cost-of-correctness-fixes.md) | What the fixes after 0.2.0 cost the main job |
 | [cost-of-time-and-rights-redesigns](measurements/cost-of-time-and-rights-redesigns.md) | The cost of the redesigns of time, rights and coordinators |
 | [data-tools-test](measurements/data-tools-test.md) | A test of backup jobs and connectors |
@@ -146,10 +152,14 @@ Benchmark runs, soaks and independent checks.
 | [failover-measurement](measurements/failover-measurement.md) | Measuring failover and overload |
 | [failover-on-five-machines](measurements/failover-on-five-machines.md) | Followers and the health policy on five machines |
 | [failure-catalog](measurements/failure-catalog.md) | Public bugs of other stores, and the test that would find each here |
+| [fault-scenarios-before-0.4](measurements/fault-scenarios-before-0.4.md) | Fault scenarios of 0.3.0, and of 0.4.0 during its development |
 | [full-size-run](measurements/full-size-run.md) | The full size, after the failover and control plane redesigns |
+| [hbase-comparisons](measurements/hbase-comparisons.md) | The comparisons of versions 0.1 to 0.3 with HBase |
 | [history-and-coordinator-check](measurements/history-and-coordinator-check.md) | Independent check of histories and coordinators |
+| [hundred-days](measurements/hundred-days.md) | 100 days of data |
 | [independent-checks](measurements/independent-checks.md) | Checks of version 0.1 by models that had written none of the code |
 | [independent-test-of-rights-and-upgrades](measurements/independent-test-of-rights-and-upgrades.md) | An independent test of rights, restarts and live settings |
+| [interface-throughput](measurements/interface-throughput.md) | Throughput of the clients, connectors, streams and backups |
 | [merge-and-snapshot-check](measurements/merge-and-snapshot-check.md) | An independent check of merges, snapshots and range deletes, and why long fault tests can miss the p99 of 2 s |
 | [performance-0.1](measurements/performance-0.1.md) | The runs of the main job that led to the redesign of the write path |
 | [recheck-of-rights-and-limits](measurements/recheck-of-rights-and-limits.md) | A second test of rights, and a test of rate limits |
@@ -159,6 +169,8 @@ Benchmark runs, soaks and independent checks.
 | [soaks](measurements/soaks.md) | Finding leaks by sampling resources in long runs |
 | [storage-and-query-check](measurements/storage-and-query-check.md) | Independent check of erasure coding, dashboard queries and columnar blocks |
 | [streams-and-replicas-check](measurements/streams-and-replicas-check.md) | A check of change streams, replicas and queries on real processes |
+| [sustained-rate](measurements/sustained-rate.md) | The sustained rate of 0.4.0 |
+| [ten-times-the-design-point](measurements/ten-times-the-design-point.md) | Ten times the design point |
 | [write-path-check](measurements/write-path-check.md) | An independent check of the journal, shards and the upgrade under 46 power losses |
 
 ## Bugs
@@ -286,7 +298,6 @@ One entry per bug: its trigger, its cause and the fix.
 - [One absent ZooKeeper record deleted replicas, logs and files](bugs/one-absent-record-deletes-data.md)
 - [Oversized regions of one row stop all splits by size on their shard](bugs/one-row-regions-starve-splits.md)
 - [A split stalls for over 2 s although every role has its quorum](bugs/overlapping-faults-prolong-failure-detection.md)
-- [Splits and merges stall for over 2 s in 9-minute fault tests](bugs/stalls-in-long-fault-tests.md)
 - [One oversized administrative request killed both masters](bugs/oversized-request-kills-masters.md)
 - [Two of three region servers that reached no file server kept their regions](bugs/partitioned-majority-keeps-its-regions.md)
 - [A master that loses its region servers in turn fences all of them, and keeps its term](bugs/partitioned-master-fences-every-server.md)
@@ -351,6 +362,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [After a restart with 40,000 regions, splitting ranges served late](bugs/splits-settle-late-after-restart.md)
 - [A stale space estimate admitted rows that no replay could spill](bugs/stale-space-estimate-admits-too-many-rows.md)
 - [A stalled drain fenced a serving server whose log no new owner could reach](bugs/stalled-drain-fences-a-serving-server.md)
+- [Splits and merges stall for over 2 s in 9-minute fault tests](bugs/stalls-in-long-fault-tests.md)
 - [A standby is ready while no master is active](bugs/standby-is-ready-without-active-master.md)
 - [Two refusals of a file server's start named remedies that did not end them](bugs/start-refusals-outlast-their-remedies.md)
 - [One start without the data device emptied the journal into the mount point](bugs/start-without-data-device-empties-journal.md)
