@@ -31,5 +31,5 @@ A profile of `large-values` on an overloaded machine showed no clear cause of it
   So the rate was 256 operations divided by their latency. The other clusters' writes to the same disk, group commit's pacing and the short warm-up are possible causes, and none was tested.
 - **HBase's generator was the limit**, at 1.9 of 2 cores.
 - **Cassandra completed one of three runs** before the series ended at 320 s. With 32 operations in flight, its warm-up reached 49,000 rows/s after 12 s, and then stayed between 32,000 and 55,000 in the sampled seconds, without a trend.
-- `cassandra-group` and `cassandra-batch` have not run through `bench/compare/run`. An earlier launcher with nearly the same settings gave them 10,000 to 13,000 rows/s on 8 cores of a busy host, not fully warm,
+- `cassandra-group` and `cassandra-batch` passed only a functional check with 300 vehicles. An earlier launcher with nearly the same settings gave them 10,000 to 13,000 rows/s on 8 cores of a busy host, not fully warm,
   and gave `periodic` 46,000 and 54,000. Each row blocks a thread until its fsync. Those figures probably understate Cassandra, so no ratio is published for them.

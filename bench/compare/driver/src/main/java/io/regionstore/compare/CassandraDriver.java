@@ -4,6 +4,7 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import io.regionstore.workload.StoreDriver;
 import io.regionstore.workload.TableConnection;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.OptionalInt;
@@ -28,7 +29,7 @@ final class CassandraDriver implements StoreDriver, AutoCloseable {
         CqlSession.builder()
             .addContactPoints(
                 options.nativePorts.stream()
-                    .map(port -> new InetSocketAddress(HOST, port))
+                    .map(port -> new InetSocketAddress(InetAddress.getLoopbackAddress(), port))
                     .toList())
             .withLocalDatacenter("datacenter1")
             .build();
@@ -64,6 +65,7 @@ final class CassandraDriver implements StoreDriver, AutoCloseable {
     options.nativePorts.parallelStream().forEach(port -> flushReplica(port + 1, tableName));
   }
 
+  @SuppressWarnings("BanJNDI") // Only JMX can flush, and the URL names the benchmark's own node.
   private static void flushReplica(int jmxPort, String tableName) {
     String url = "service:jmx:rmi:///jndi/rmi://%s:%d/jmxrmi".formatted(HOST, jmxPort);
     try (JMXConnector connector = JMXConnectorFactory.connect(new JMXServiceURL(url))) {
