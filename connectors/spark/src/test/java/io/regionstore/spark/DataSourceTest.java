@@ -131,6 +131,21 @@ class DataSourceTest extends SparkFixture {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "key > string(X'6280') OR key > string(X'62ff')",
+        "key > string(X'62ff') AND key > string(X'6280')",
+        "key NOT IN ('a', string(X'80')) OR key NOT IN ('a', string(X'ff'))"
+      })
+  void rejectsStringLiteralsThatDifferOnlyInInvalidUtf8(String condition) {
+    Dataset<Row> rows = createReader(SPARSE_TABLE).schema(SCHEMA).load();
+    String binaryCondition = condition.replace("key", "binary(key)").replace("string", "binary");
+    assertThat(formatRows(rows.where(binaryCondition)))
+        .isEqualTo(formatRows(copyRows(rows).where(condition)));
+    assertThatThrownBy(rows.where(condition)::collectAsList).hasMessageContaining("as BINARY");
+  }
+
   @Test
   void transfersNoLargeValueOfUnusedColumn() {
     var layout =
