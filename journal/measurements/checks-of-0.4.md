@@ -26,7 +26,8 @@ When the task stops, Connect passes them to `preCommit` again, and the buffer no
 | Kafka sink | The sources of `connect-runtime` 4.4.0 | The defect above |
 | `ReadChangeStream` | `bigtable.proto`, and the state machine and resumption of Google's Java client 2.60.0 | 735 comparisons were equal: a replay of 1,115 changes against `export`, random partitions and time bounds, and resumption from the tokens of changes. The table had splits and range deletes |
 | `ExecuteQuery` | That client's result merger and plan refresh | 400 random queries and 359 resumptions matched a model. Of 22 unusual queries, each was right or rejected |
-| S3 and Spark | Only the tester's knowledge of both APIs. **Their documentation was not opened, and neither was run** | Nothing found |
+| S3 | The sources of `aws-xml-protocol` 2.59.7, the bytecode of that SDK's paginators, another version's `LegacyMd5Plugin`, and excerpts of S3's documentation on conditional writes, `CompleteMultipartUpload` and `DeleteObjects`. **Read only: nothing ran against S3** | No loss found. The SDK raises an error inside a 200 response, both listings follow their tokens, 409 and 412 are retryable, and a deletion has at most 1,000 keys and checks each one's error. Prefixes allow no character that needs XML escaping. Versioned and directory buckets are now in the guide. The SDK's backoff, part size limits and KMS permissions were not compared |
+| Spark | The sources of `spark-sql` and `spark-sql-api` 4.3.0 (filter translation, residual filters, collations, scan reuse, the write task, decimals), and older versions of `DataWriter` and `BatchWrite` | One wrong answer, reproduced: `key > string(X'6280') OR key > string(X'62ff')` omitted a row, and a similar `AND` returned an extra one. Spark converts both literals to one string, and maps residual filters back by equality. Such a query now fails and names `BINARY`, which is exact. Rounded decimals and nondeterministic keys in repeated tasks are now in the guide. The conversion of timestamp literals was not compared with this version's source |
 | `import` | 73 variants of a CSV file and 51 of a JSON Lines file | No misread. 61 gave the reference result, 18 were rejected with exit status 1, and 45 stored their changed values as written |
 
 ## Upgrades that stop the cluster
