@@ -30,6 +30,8 @@ When the task stops, Connect passes them to `preCommit` again, and the buffer no
 | Spark | The sources of `spark-sql` and `spark-sql-api` 4.3.0 (filter translation, residual filters, collations, scan reuse, the write task, decimals), and older versions of `DataWriter` and `BatchWrite` | One wrong answer, reproduced: `key > string(X'6280') OR key > string(X'62ff')` omitted a row, and a similar `AND` returned an extra one. Spark converts both literals to one string, and maps residual filters back by equality. Such a query now fails and names `BINARY`, which is exact. Rounded decimals and nondeterministic keys in repeated tasks are now in the guide. The conversion of timestamp literals was not compared with this version's source |
 | `import` | 73 variants of a CSV file and 51 of a JSON Lines file | No misread. 61 gave the reference result, 18 were rejected with exit status 1, and 45 stored their changed values as written |
 
+The S3 and Spark rows come from a second model's reading. The first reading of the Spark code had missed that wrong answer.
+
 ## Upgrades that stop the cluster
 
 Each old release wrote a table of 41,000 rows with versions, a split and unflushed rows. From 0.2.0 on, it also made a range delete, a snapshot, a backup and a dropped table.
@@ -41,8 +43,9 @@ The upgrade followed the changelog. Every `export` was compared byte by byte wit
 | 0.2.0 | `0aa7f8d6` | 6 equal | |
 | 0.3.0 | `0aa7f8d6` | 7 equal | 437,222 rows audited, no violation. 1,920 operations failed |
 | 0.3.0 with TLS, a gateway and both removed settings | `6c83d704` | 7 equal | 419,340 rows audited, no violation. 3,726 operations failed |
+| 0.3.0 | The tarball of `54ea71bd`, with its ahead-of-time cache | 7 equal | 457,655 rows audited, no violation. No operation failed |
 
-The stop and start took 42 and 51 s, which exceeds the client's timeout of 30 s. `StoredDataTest` passed too.
+The stop and start took 42, 51 and 15 s in the three runs from 0.3.0. The first two exceed the client's timeout of 30 s. `StoredDataTest` passed too.
 
 ## The rolling upgrade
 
@@ -53,8 +56,17 @@ The test now runs the mixed state at level 3, compacts with each build, checks t
 | --- | --- |
 | `0aa7f8d6` with a dummy feature at level 4 | **Failed, through a wrong assumption of the test.** It expected `cluster start` to fail for an old coordinator. That command does not wait for a coordinator, which exits once it has joined the quorum and read the level. The test now waits for the exit |
 | `6c83d704` | No failed operation, and no violation in 462,435 rows. All four roles were refused |
+| `54ea71bd`, after the code freeze | The same, in 403,012 rows |
 
 Whether the kill of the master falls within the finalization is still not recorded.
+
+## The tarball and the demo
+
+Both ran on `54ea71bd`, with the servers and the client together on six CPUs that low-priority work shared. `make test` was not run.
+
+- From the unpacked tarball, through a symbolic link, `bench fleet --rate 80000 --vehicles 50000 --warmup 40s --duration 60s` held 80,006 rows/s with 100 splits. No operation failed, and 9,425,337 rows had no violation.
+  The write p99 was 77 ms, which is **above the limit of 50 ms**. The read p99 was 50 ms, and that of a split's stall 73 ms.
+- In a clone that had built the tarball, `make demo` audited 280,078 rows without a violation.
 
 ## Bulk load
 
@@ -82,7 +94,7 @@ The manual was compared with that of 0.3.0, and with a list of the promises of 0
 
 ## Reproductions of earlier bugs
 
-All 100 ran once on `0aa7f8d6`, at low priority, and 95 held as they were.
+All 99 ran once on `0aa7f8d6`, at low priority, and 94 held as they were. They were not repeated on a later commit.
 
 | reproduction | cause | with an adapted copy |
 | --- | --- | --- |
