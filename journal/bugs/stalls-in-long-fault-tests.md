@@ -27,7 +27,7 @@ No change was measured alone on a real cluster. No existing test changed its lim
 
 ## What remains
 
-The remaining long merges were in progress, or began, during an outage that no failover can shorten:
+Nearly all remaining long merges were in progress, or began, during an outage that no failover can shorten:
 
 - a power loss of all processes, which takes 4.3 to 6.4 s from their start;
 - a power loss of three or all four file servers, which the test holds for up to 5 s;
@@ -35,7 +35,7 @@ The remaining long merges were in progress, or began, during an outage that no f
 - a pause of every region server, of both masters, or of most coordinators.
 
 A run has 3 to 11 outages of the first three kinds. A merge request is in progress for a third of the time, and an earlier fault of the round often prolongs it. One that is made during an outage counts too.
-So up to seven merges of a run met an outage, and a run passes with at most four, or five from 500 merges on. **The fixes therefore do not make these seeds pass.** They removed the late detections from the long merges.
+So up to seven merges of a run met an outage, and a run passes with at most four, or five from 500 merges on. **The fixes therefore do not make these seeds pass reliably:** two of the nine runs after the first fixes passed. Nearly all long merges now lie in outages, where 6 of 21 had met a late detection.
 
 Shorter merges would meet fewer outages. A request takes 150 ms at the median, or 350 ms with a move, on CPUs that are 80% busy. Most of that is one or two flushes, each a sequence of about seven syncs of 3 to 6 ms and their queues.
 A merge that inherits both parents' redo points would need no flush. That was not built.
@@ -59,3 +59,9 @@ Each run had 8 CPUs. The first four ran side by side on an otherwise idle machin
 | `32046251`. A test of the scheduler took one CPU for 7 s | 5103 | 575 | **2,215** | 499 | missed | 4 in outages, 1 with the fenced incarnation |
 | `32046251` | 8144 | 648 | **2,862** | 458 | missed | 5 in outages. In 1, all operations stalled for 5 s without a logged cause, probably for the shared disk |
 | `fd0b283f` | 5102 | 721 | **3,223** | 407 | missed | 7 in outages, one of them of two coordinators for 18 s |
+| `e626e56c` | 8145 | 791 | 1,557 | 493 | passed | 3 in outages, 1 with a paused server and both masters killed |
+| `e626e56c` | 9245 | **2,679** | **4,272** | 401 | missed | 7 in outages, 1 with two region servers and the master lost within 1.1 s |
+| `e626e56c` | 8144 | 379 | 1,549 | 554 | passed | 4 in outages |
+
+`e626e56c` has the same fixes as `fd0b283f`, so its two passes show the variation between runs and no further gain. In the last run, the median split stall was 24 ms and not 35 to 38, so the machine was probably less busy.
+Seeds 5101, 5102 and 5103 did not run on that commit.
