@@ -160,6 +160,7 @@ Benchmark runs, soaks and independent checks.
 | [independent-checks](measurements/independent-checks.md) | Checks of version 0.1 by models that had written none of the code |
 | [independent-test-of-rights-and-upgrades](measurements/independent-test-of-rights-and-upgrades.md) | An independent test of rights, restarts and live settings |
 | [interface-throughput](measurements/interface-throughput.md) | Throughput of the clients, connectors, streams and backups |
+| [manual-check](measurements/manual-check.md) | A check of the manual by a new reader |
 | [merge-and-snapshot-check](measurements/merge-and-snapshot-check.md) | An independent check of merges, snapshots and range deletes, and why long fault tests can miss the p99 of 2 s |
 | [performance-0.1](measurements/performance-0.1.md) | The runs of the main job that led to the redesign of the write path |
 | [recheck-of-rights-and-limits](measurements/recheck-of-rights-and-limits.md) | A second test of rights, and a test of rate limits |

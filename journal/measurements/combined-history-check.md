@@ -67,7 +67,7 @@ Whether the coordinator of the 649 ms was the leader, which would allow 1,000 ms
 The active master's machine was cut off for 7 s, and the standby took over at once. After 6 s, the isolated master declared all four other region servers dead, as "silent for 6022 ms".
 When the partition healed, their logs were fenced, within 20 ms of that master's learning of the later term. Every region was recovered again, which stalled requests for 2.0 s. No row was lost.
 
-By the code, `ServerRecovery` fences a log concurrently with the commit that revokes its server, and retries the fence, so a master that can commit nothing still fences. This was seen once, and is neither reproduced nor fixed.
+By the code, `ServerRecovery` fences a log concurrently with the commit that revokes its server, and retries the fence, so a master that can commit nothing still fences. This was seen once, and is not fixed. In `PartialPartitionTest`, a healthy region is reassigned after a partition of the master of 12 s, and after none of nine shorter ones.
 The lead to try: a master that reaches no region server should fence only after its revocation has committed.
 
 ## The comparison of the coordinators

@@ -126,7 +126,7 @@ class TransferCommandsTest {
   @Test
   void bulkImportSkipsRecordsWithInvalidTimestamps() throws IOException {
     cluster
-        .execute("table create aged --family f:max-age=100d --millisecond-timestamps")
+        .execute("table create bulk-aged --family f:max-age=100d --millisecond-timestamps")
         .expectSuccess();
     Path file =
         writeFile(
@@ -134,12 +134,12 @@ class TransferCommandsTest {
 
     CommandResult result =
         cluster.execute(
-            "import aged %s --key-columns van --timestamp-column time --bulk".formatted(file));
+            "import bulk-aged %s --key-columns van --timestamp-column time --bulk".formatted(file));
 
     assertThat(result.exitStatus()).isEqualTo(1);
     assertThat(result.errors())
         .contains("line 3: the table has millisecond", "line 4: timestamp=", "2 row(s)");
-    assertThat(cluster.queryField("scan aged", "key")).containsExactly("a");
+    assertThat(cluster.queryField("scan bulk-aged", "key")).containsExactly("a");
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.regionstore.faulttest.simulation.network;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.client.AsyncTable;
 import io.regionstore.client.Retention;
@@ -21,6 +22,8 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -144,6 +147,32 @@ class PartialPartitionTest {
     assertThat(script.get("a")).contains("value");
     assertThat(Duration.ofNanos(script.simulation.getNowNanos() - startNanos))
         .isLessThan(Duration.ofMillis(1500));
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void deposedMasterFencesNoHealthyServerAfterPartition() {
+    script.simulation.runFor(Duration.ofSeconds(30));
+    script.put("a", "value");
+    Node master = script.cluster.getActiveMaster();
+    List<Node> peers =
+        Stream.of(Node.Role.values())
+            .flatMap(role -> script.cluster.getNodes(role).stream())
+            .filter(node -> !node.equals(master))
+            .toList();
+    long epoch = script.findRegion("a").epoch();
+    script.simulation.getCoordination().partition(master.getAddress());
+    partitionNode(master, peers);
+    script.simulation.runFor(Duration.ofSeconds(12));
+
+    script.simulation.getCoordination().heal(master.getAddress());
+    network.healAll();
+    script.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(script.get("a")).contains("value");
+    long finalEpoch = script.findRegion("a").epoch();
+    assertThatThrownBy(() -> assertThat(finalEpoch).isEqualTo(epoch))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
