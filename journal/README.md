@@ -2,6 +2,7 @@
 
 The journal records how the design came about, with its measurements, failures and wrong guesses.
 The figures are those of their time. [docs/](../docs/) describes the present.
+[Targets](measurements/targets-of-0.4.md) gives each target of 0.4.0 as met or missed.
 
 ## Decisions
 
@@ -150,6 +151,7 @@ Benchmark runs, soaks and independent checks.
 | [data-tools-test](measurements/data-tools-test.md) | A test of backup jobs and connectors |
 | [failover-check](measurements/failover-check.md) | The check of the failover redesign |
 | [failover-measurement](measurements/failover-measurement.md) | Measuring failover and overload |
+| [failover-of-0.4](measurements/failover-of-0.4.md) | The failovers of 0.4.0 against 0.3.0 |
 | [failover-on-five-machines](measurements/failover-on-five-machines.md) | Followers and the health policy on five machines |
 | [failure-catalog](measurements/failure-catalog.md) | Public bugs of other stores, and the test that would find each here |
 | [fault-scenarios-before-0.4](measurements/fault-scenarios-before-0.4.md) | Fault scenarios of 0.3.0, and of 0.4.0 during its development |
@@ -167,10 +169,12 @@ Benchmark runs, soaks and independent checks.
 | [scaling-0.1](measurements/scaling-0.1.md) | Version 0.1 on 600 servers, and its moves, stampedes, reference debt, 10 GiB split and 400,000 regions |
 | [scaling-c161bf2](measurements/scaling-c161bf2.md) | The full size at commit `c161bf2` |
 | [separate-machines](measurements/separate-machines.md) | Testing with real power losses and partitions |
+| [soak-of-0.4](measurements/soak-of-0.4.md) | An hour of the main job with faults |
 | [soaks](measurements/soaks.md) | Finding leaks by sampling resources in long runs |
 | [storage-and-query-check](measurements/storage-and-query-check.md) | Independent check of erasure coding, dashboard queries and columnar blocks |
 | [streams-and-replicas-check](measurements/streams-and-replicas-check.md) | A check of change streams, replicas and queries on real processes |
 | [sustained-rate](measurements/sustained-rate.md) | The sustained rate of 0.4.0 |
+| [targets-of-0.4](measurements/targets-of-0.4.md) | The targets of 0.4.0 |
 | [ten-times-the-design-point](measurements/ten-times-the-design-point.md) | Ten times the design point |
 | [write-path-check](measurements/write-path-check.md) | An independent check of the journal, shards and the upgrade under 46 power losses |
 

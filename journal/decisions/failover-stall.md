@@ -63,7 +63,7 @@ A later series alternated `c768a62c` with the early insertion of `bed521b3`. It 
 
 **Machine faults meet their targets, and a kill still misses its own in five runs of nine.** Wrong guess: that the insertion decides a kill's stall.
 A kill varies more than a power loss, although it is detected sooner. In the traces, its failed connections deoptimized more of the servers' and clients' code. That is the next thing to test.
-`machine-pause` and `partition+leaders` were not run in a series.
+`machine-pause` and `partition+leaders` were not run in these series. [A later one](../measurements/failover-of-0.4.md) alternated with `7cceb033`.
 
 ## What failed or was not built
 
