@@ -30,12 +30,15 @@ Scans with a time range, a column selection or an aggregate of numbers decode on
 
 ## Figures
 
-**The gain in elapsed time is not established.** The series on a quiet machine [was lost](../measurements/comparison-0.4.md). This one ran alternately on 3 server cores and 1 client core of a machine with a load average of 46 to 69.
+On an idle machine with 8 server and 8 client cores, `202b8a9c` alternated with 0.3.0 in `bench/measure-queries idle 0-7 8-15 28000 --queries full-scan --readings 100`.
+Its medians were 769, 719 and 603 ms, against 1,068, 905 and 917: **0.78 of the release's time**, where it had been 1.3 times as slow. That series has no build without this change.
+
+A first series on a quiet machine [was lost](../measurements/comparison-0.4.md). This one ran alternately on 3 server cores and 1 client core of a machine with a load average of 46 to 69.
 Cells are the medians of `bench queries --queries full-scan --readings 100`, in ms.
 
 | 0.3.0 | before | after |
 | --- | --- | --- |
 | 1,297; 1,684; 1,112 | 1,222; 1,198; 1,371 | 1,604; 955; 1,058 |
 
-The ranges overlap, and the series does not even reproduce the regression. The profiles are the only evidence: about three quarters of the decoding left the event loop.
+The ranges overlap, and the series does not even reproduce the regression. In the profiles, about three quarters of the decoding left the event loop.
 The scan's total CPU time did not fall. In samples per socket write, reading and background decoding together rose from 2.7 to 3.0.

@@ -66,7 +66,7 @@ The first three rows are from [one alternating series](failover-of-0.4.md).
 | An old get in 3 reads | Met | 3, in `HistoryReadTest` |
 | A vehicle's day twice as fast | Missed | 1.3 times |
 | 60, 15 and 45 bytes a row | Met | 59.9, 11.3 and 21.3 |
-| Reads at most 10% slower than in row blocks | Missed | Protobuf values are 1.9 to 3 times slower, since a read parses every token. Full scans were 1.3 times slower than in 0.3.0, and [the fix's gain](../decisions/background-decoding.md) is unproven |
+| Reads at most 10% slower than in row blocks | Missed | Protobuf values are 1.9 to 3 times slower, since a read parses every token. A full scan of fleet rows takes [0.78 of 0.3.0's time](../decisions/background-decoding.md) |
 | 105 disk bytes a retained row | Missed | 103 to 111 during ingest, and 88.5 compacted. Recent files keep replicas |
 | p99 within 50 ms during conversion and repair | Met | 15 to 34 ms |
 | Repair of 20 TB in 6 hours | Missed | 5.7 to 6.6 hours, extrapolated from two short runs |
