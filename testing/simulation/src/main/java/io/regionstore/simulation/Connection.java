@@ -52,8 +52,10 @@ final class Connection {
     this.client = client;
     this.destination = shardAddress.withShardIndex(0);
     this.shardIndex = shardAddress.shardIndex();
-    this.requests = new Channel(simulation, client.getAddress(), destination);
-    this.replies = new Channel(simulation, destination, client.getAddress());
+    this.requests =
+        new Channel(simulation, client.getAddress(), destination, /* isReplyChannel= */ false);
+    this.replies =
+        new Channel(simulation, destination, client.getAddress(), /* isReplyChannel= */ true);
   }
 
   /** Encodes {@code message} as the real transport does. */
@@ -93,7 +95,7 @@ final class Connection {
 
   /** Closes the connection once the replies that are in flight have arrived. */
   void sendReset() {
-    replies.send(Duration.ZERO, () -> client.deliverTask(this::close));
+    replies.send(Duration.ZERO, /* byteCount= */ 0, () -> client.deliverTask(this::close));
   }
 
   private void close() {
@@ -135,7 +137,7 @@ final class Connection {
     void sendRequest(byte[] request, Duration delay) {
       isRequestInFlight = true;
       isDelayedByRule = delay.isPositive();
-      requests.send(delay, () -> receiveRequest(request));
+      requests.send(delay, request.length, () -> receiveRequest(request));
     }
 
     /** TCP loses a message only together with its connection, so no call waits for it forever. */
@@ -180,12 +182,15 @@ final class Connection {
       if (dropsRequests && !isDelayedByRule) {
         return;
       }
-      if (server == null) {
+      boolean isRefused = simulation.getNetwork().isRefused(client.getAddress(), destination);
+      if (server == null && !isRefused) {
         server = simulation.getNetwork().findListener(destination);
       }
       SimulatedProcess receiver = server;
       if (receiver == null) {
         sendReply(() -> fail(ErrorCode.CONNECTION_REFUSED, "connection refused by " + destination));
+      } else if (isRefused) {
+        sendReset();
       } else if (shardIndex == LivenessProbe.SHARD_INDEX && receiver.isEventLoopBlocked()) {
         sendReply(() -> receiveResponse(new byte[0]));
       } else {
@@ -231,7 +236,7 @@ final class Connection {
                   receiver.emitEffect(
                       () -> {
                         if (failure == null) {
-                          sendReply(() -> receiveResponse(response));
+                          sendReply(response.length, () -> receiveResponse(response));
                         } else {
                           sendFailure(Futures.unwrap(failure));
                         }
@@ -249,7 +254,12 @@ final class Connection {
     }
 
     private void sendReply(Runnable completion) {
-      Runnable send = () -> replies.send(Duration.ZERO, () -> client.deliverTask(completion));
+      sendReply(/* byteCount= */ 0, completion);
+    }
+
+    private void sendReply(int byteCount, Runnable completion) {
+      Runnable send =
+          () -> replies.send(Duration.ZERO, byteCount, () -> client.deliverTask(completion));
       simulation
           .getNetwork()
           .applyRules(new Message(destination, client.getAddress(), method, true))

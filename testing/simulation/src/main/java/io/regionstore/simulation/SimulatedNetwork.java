@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,12 @@ public final class SimulatedNetwork {
   private final Simulation simulation;
   private final Map<Address, SimulatedProcess> listeners = new LinkedHashMap<>();
   private final Set<Link> blockedLinks = new HashSet<>();
+
+  // In these two, the source is the process that opens the connection.
+  private final Set<Link> droppedConnections = new HashSet<>();
+  private final Set<Link> refusedConnections = new HashSet<>();
+
+  private final List<Bottleneck> bottlenecks = new ArrayList<>();
   private final Set<Address> isolatedAddresses = new HashSet<>();
   private final List<NetworkRule> rules = new ArrayList<>();
   private final List<Runnable> healListeners = new ArrayList<>();
@@ -51,6 +58,31 @@ public final class SimulatedNetwork {
     partitionOneWay(second, first);
   }
 
+  /**
+   * Blocks the requests of {@code client} to {@code server} and their replies, as a firewall that
+   * drops packets does. The calls of {@code server} to {@code client} still work.
+   */
+  public void dropConnections(Address client, Address server) {
+    droppedConnections.add(new Link(client, server));
+  }
+
+  /**
+   * Refuses the new connections of {@code client} to {@code server}, and resets an open one at its
+   * next request, as a firewall that rejects packets does. The calls of {@code server} to {@code
+   * client} still work.
+   */
+  public void refuseConnections(Address client, Address server) {
+    refusedConnections.add(new Link(client, server));
+  }
+
+  /**
+   * Makes the links that {@code linkSelector} accepts, by source and destination, share {@code
+   * bytesPerSecond} equally among their connections. A link gets the first limit that selects it.
+   */
+  public void limitBandwidth(BiPredicate<Address, Address> linkSelector, long bytesPerSecond) {
+    bottlenecks.add(new Bottleneck(linkSelector, bytesPerSecond));
+  }
+
   /** Blocks all messages between {@code address} and other processes, but no coordination call. */
   public void isolate(Address address) {
     isolatedAddresses.add(address);
@@ -59,15 +91,19 @@ public final class SimulatedNetwork {
   /** Ends the isolation of {@code address} and every partition that involves it. */
   public void heal(Address address) {
     isolatedAddresses.remove(address);
-    blockedLinks.removeIf(
-        link -> link.source().equals(address) || link.destination().equals(address));
+    for (Set<Link> links : List.of(blockedLinks, droppedConnections, refusedConnections)) {
+      links.removeIf(link -> link.source().equals(address) || link.destination().equals(address));
+    }
     notifyHealed();
   }
 
-  /** Ends every partition, isolation and rule. */
+  /** Ends every partition, isolation, bandwidth limit and rule. */
   public void healAll() {
     isolatedAddresses.clear();
     blockedLinks.clear();
+    droppedConnections.clear();
+    refusedConnections.clear();
+    bottlenecks.clear();
     rules.clear();
     notifyHealed();
   }
@@ -119,14 +155,29 @@ public final class SimulatedNetwork {
     return listeners.get(address);
   }
 
-  boolean isBlocked(Address source, Address destination) {
-    if (isolatedAddresses.isEmpty() && blockedLinks.isEmpty()) {
+  boolean isRefused(Address client, Address server) {
+    return !refusedConnections.isEmpty() && refusedConnections.contains(new Link(client, server));
+  }
+
+  @Nullable Bottleneck findBottleneck(Address source, Address destination) {
+    for (Bottleneck bottleneck : bottlenecks) {
+      if (bottleneck.includesLink(source, destination)) {
+        return bottleneck;
+      }
+    }
+    return null;
+  }
+
+  boolean isBlocked(Address source, Address destination, boolean isReply) {
+    if (isolatedAddresses.isEmpty() && blockedLinks.isEmpty() && droppedConnections.isEmpty()) {
       return false;
     }
     return !source.equals(destination)
         && (isolatedAddresses.contains(source)
             || isolatedAddresses.contains(destination)
-            || blockedLinks.contains(new Link(source, destination)));
+            || blockedLinks.contains(new Link(source, destination))
+            || droppedConnections.contains(
+                isReply ? new Link(destination, source) : new Link(source, destination)));
   }
 
   /** Runs {@code listener} once, when any partition heals. */

@@ -121,6 +121,37 @@ class SimulationTest {
   }
 
   @Test
+  void resetsAndThenRefusesConnectionsInOneDirection() {
+    simulation.getNetwork().refuseConnections(server.getAddress(), client.getAddress());
+    assertThat(simulation.await(callEcho(1), RUN_TIMEOUT)).isEqualTo(1);
+    simulation.getNetwork().refuseConnections(client.getAddress(), server.getAddress());
+    assertFailsWith(callEcho(2), ErrorCode.OUTCOME_UNKNOWN);
+    assertFailsWith(callEcho(3), ErrorCode.CONNECTION_REFUSED);
+    simulation.getNetwork().heal(client.getAddress());
+    assertThat(simulation.await(callEcho(4), RUN_TIMEOUT)).isEqualTo(4);
+    assertThat(receivedValues).containsExactly(1, 4);
+  }
+
+  @Test
+  void dropsConnectionsInOneDirection() {
+    simulation.getNetwork().dropConnections(server.getAddress(), client.getAddress());
+    assertThat(simulation.await(callEcho(1), RUN_TIMEOUT)).isEqualTo(1);
+    simulation.getNetwork().dropConnections(client.getAddress(), server.getAddress());
+    assertFailsWith(callEcho(2), ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(receivedValues).containsExactly(1);
+  }
+
+  @Test
+  void sharesBandwidthAmongSelectedLinks() {
+    simulation.getNetwork().limitBandwidth((_, _) -> true, /* bytesPerSecond= */ 10);
+    long startNanos = simulation.getNowNanos();
+    // Each of the two requests and two replies has 2 bytes.
+    simulation.await(Futures.awaitAll(List.of(callEcho(1), callEcho(2))), RUN_TIMEOUT);
+    assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos))
+        .isBetween(Duration.ofMillis(800), Duration.ofMillis(900));
+  }
+
+  @Test
   void deliversDelayedRequestAfterItsRetry() {
     simulation
         .getNetwork()
