@@ -111,6 +111,7 @@ final class BackupCreation extends BackupJob {
               header
                   .setJobId(spec.getJobId())
                   .setClusterId(response.getClusterId())
+                  .setFeatureLevel(response.getFeatureLevel())
                   .setCreationTimeMicros(summary.getCreationTimeMicros());
               regionCount = summary.getRegionCount();
               snapshot =

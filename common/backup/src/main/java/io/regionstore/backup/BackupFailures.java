@@ -23,6 +23,16 @@ public final class BackupFailures {
         .build();
   }
 
+  /** Throws {@code INVALID_ARGUMENT} if a restore would bring formats that are not enabled. */
+  public static void checkFeatureLevel(int backupLevel, int clusterLevel) {
+    if (backupLevel > clusterLevel) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          "the backup requires feature level %d, and the cluster has at most level %d: upgrade every process, and run 'regionstore upgrade finalize'"
+              .formatted(backupLevel, clusterLevel));
+    }
+  }
+
   static StoreException createFileCountError(String subject, int maxFileCount) {
     return new StoreException(
         ErrorCode.INVALID_ARGUMENT,

@@ -81,6 +81,7 @@ final class BackupRestore extends BackupJob {
         BeginRestoreRequest.newBuilder()
             .setRequestId(spec.getJobId())
             .setSchema(manifest.content().getSchema().toBuilder().setName(spec.getTableName()))
+            .setFeatureLevel(manifest.content().getFeatureLevel())
             .setRegionCount(manifest.regionCount())
             .setRegionRecordBytes(manifest.regionRecordBytes())
             .build();
@@ -94,6 +95,10 @@ final class BackupRestore extends BackupJob {
 
   private CompletableFuture<Void> loadAndCloneSnapshot(
       SnapshotHandle snapshot, ManifestSummary manifest, List<List<BackupObject>> tasks) {
+    // A master of 0.4.0 neither checks nor reports a level.
+    BackupFailures.checkFeatureLevel(
+        manifest.content().getFeatureLevel(),
+        Math.max(snapshot.getFeatureLevel(), ManifestWriter.MAX_UNCHECKED_LEVEL));
     startProgress(result.getBackups(0).getSizeBytes());
     return runInParallel(tasks, objects -> restorePhysicalFile(snapshot, objects))
         // From here on, every attempt has the same new file ids.

@@ -108,12 +108,13 @@ final class ManifestReader implements Closeable {
       throw createCorruptionError();
     }
     int version = bytes.getInt();
-    if (version != ManifestWriter.FORMAT_VERSION) {
+    if (version < ManifestWriter.UNCHECKED_FORMAT_VERSION
+        || version > ManifestWriter.FORMAT_VERSION) {
       payload.transferTo(OutputStream.nullOutputStream());
       verifyChecksum();
       throw new StoreException(
           ErrorCode.INVALID_ARGUMENT,
-          "%s has format version %d, and this program reads version %d"
+          "%s has format version %d, and this program reads up to version %d"
               .formatted(description, version, ManifestWriter.FORMAT_VERSION));
     }
   }

@@ -15,7 +15,14 @@ final class ManifestWriter implements Closeable {
   /** "RGBACKUP" in ASCII. */
   static final long MAGIC = 0x52474241434b5550L;
 
-  static final int FORMAT_VERSION = 1;
+  /** The level of release 0.4.0, which restores any manifest of version 1 without a check. */
+  static final int MAX_UNCHECKED_LEVEL = 4;
+
+  static final int UNCHECKED_FORMAT_VERSION = 1;
+
+  /** The same layout, for higher levels. Only programs that check the level accept it. */
+  static final int FORMAT_VERSION = 2;
+
   static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
   /** Above the metadata of any snapshot. */
@@ -29,10 +36,13 @@ final class ManifestWriter implements Closeable {
     output = storage.createObject(BackupKeys.formatManifestKey(number), MAX_SIZE_BYTES);
   }
 
+  /** The first part has the feature level. */
   void appendPart(BackupManifest part) throws IOException {
     if (!hasHeader) {
       hasHeader = true;
-      appendBytes(ByteBuffer.allocate(HEADER_BYTES).putLong(MAGIC).putInt(FORMAT_VERSION).array());
+      int version =
+          part.getFeatureLevel() > MAX_UNCHECKED_LEVEL ? FORMAT_VERSION : UNCHECKED_FORMAT_VERSION;
+      appendBytes(ByteBuffer.allocate(HEADER_BYTES).putLong(MAGIC).putInt(version).array());
     }
     appendBytes(part.toByteArray());
   }

@@ -3,6 +3,7 @@ package io.regionstore.master.backup;
 import static io.regionstore.runtime.StoreException.checkArgument;
 
 import com.google.protobuf.ByteString;
+import io.regionstore.backup.BackupFailures;
 import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.master.clock.ClusterClock;
 import io.regionstore.master.snapshot.SnapshotAdmin;
@@ -91,6 +92,7 @@ public final class BackupAdmin {
                 BeginBackupResponse.newBuilder()
                     .setSnapshot(snapshot)
                     .setClusterId(clusterId)
+                    .setFeatureLevel(term.getContext().features().getLevel())
                     .build());
   }
 
@@ -108,6 +110,8 @@ public final class BackupAdmin {
   }
 
   public CompletableFuture<SnapshotHandle> beginRestore(BeginRestoreRequest request) {
+    int featureLevel = term.getContext().features().getLevel();
+    BackupFailures.checkFeatureLevel(request.getFeatureLevel(), featureLevel);
     RestoreRules.checkSchema(clock.importSchema(request.getSchema()));
     String name = "restore-%016x".formatted(request.getRequestId());
     return store
@@ -119,6 +123,7 @@ public final class BackupAdmin {
                 SnapshotHandle.newBuilder()
                     .setSnapshotId(snapshot.getSummary().getSnapshotId())
                     .setTableName(request.getSchema().getName())
+                    .setFeatureLevel(featureLevel)
                     .build());
   }
 

@@ -16,7 +16,9 @@ import io.regionstore.faulttest.simulation.ScriptedCluster;
 import io.regionstore.protocol.BackupMethods;
 import io.regionstore.protocol.Limits;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Feature;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -53,6 +55,26 @@ class BackupTest extends BackupFixture {
         .containsExactly("", "a", "b", "c", "d");
     assertThat(script.await(script.admin.listSnapshots())).isEmpty();
     assertThat(target.await(target.admin.listSnapshots())).isEmpty();
+  }
+
+  @Test
+  void restoreRejectsBackupOfHigherFeatureLevel() throws IOException {
+    int sourceLevel = Feature.SUPPORTED_LEVEL + 1;
+    script.cluster.getActiveMaster().getProcess().getContext().features().raiseLevel(sourceLevel);
+    createBackup();
+    ScriptedCluster target = startCluster(2);
+
+    target.assertRejected(
+        target.admin.restoreBackup(directory, RESTORED, BackupOptions.DEFAULT),
+        "requires feature level " + sourceLevel);
+
+    assertThat(target.await(target.admin.listSnapshots())).isEmpty();
+    assertThat(restoreAndScan(script)).isEqualTo(expectedValues);
+    // The releases that check no level read only version 1.
+    assertThat(
+            ByteBuffer.wrap(Files.readAllBytes(directory.resolve("manifest-000001")))
+                .getInt(Long.BYTES))
+        .isEqualTo(2);
   }
 
   @Test
