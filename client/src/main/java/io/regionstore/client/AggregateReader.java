@@ -7,7 +7,8 @@ import java.util.concurrent.CompletableFuture;
 public interface AggregateReader {
   /**
    * Returns the next groups, or none after the last. Only one read may be outstanding. After one
-   * has failed or been cancelled, all further ones fail.
+   * has failed or been cancelled, all further ones fail. A future that the caller completes
+   * normally, as {@code completeOnTimeout} does, consumes no group.
    */
   CompletableFuture<List<AggregateGroup>> readNextGroups();
 }

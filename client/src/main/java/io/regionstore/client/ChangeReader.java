@@ -9,7 +9,8 @@ public interface ChangeReader {
   /**
    * Returns the next batch. An idle stream returns empty ones, tens of milliseconds apart. Only one
    * read may be outstanding. After one has failed or been cancelled, all further ones fail: resume
-   * with a new reader from the last token.
+   * with a new reader from the last token. A future that the caller completes normally, as {@code
+   * completeOnTimeout} does, consumes no batch.
    */
   CompletableFuture<ChangeBatch> readNextBatch();
 }

@@ -6,7 +6,6 @@ import io.regionstore.client.AggregateGroup;
 import io.regionstore.client.AggregateReader;
 import io.regionstore.client.Aggregation;
 import io.regionstore.client.ColumnSummary;
-import io.regionstore.client.InvalidRequestException;
 import io.regionstore.client.Scan;
 import io.regionstore.client.internal.core.Arguments;
 import io.regionstore.client.internal.core.CallerScope;
@@ -60,10 +59,12 @@ public final class AggregateCursor implements AggregateReader {
 
   private CompletableFuture<List<AggregateGroup>> latestRead = completedFuture(List.of());
   private @Nullable Throwable failure;
+  private final PageBuffer<List<AggregateGroup>> buffer;
 
   public AggregateCursor(
       TableReader tableReader, Scan scan, Aggregation aggregation, CallerScope scope) {
     router = tableReader.router;
+    buffer = PageBuffer.createWithoutRetries(router.context, this::startRead);
     isDivisible =
         !scan.isReverse && scan.maxRowCount == Long.MAX_VALUE && scan.series.maxRowCount() == 0;
     groups = new GroupAccumulator(aggregation.columns.size(), scan.isReverse);
@@ -79,9 +80,7 @@ public final class AggregateCursor implements AggregateReader {
 
   @Override
   public CompletableFuture<List<AggregateGroup>> readNextGroups() {
-    var result = new CompletableFuture<List<AggregateGroup>>();
-    Futures.forward(router.context.submit(0, () -> startRead(result)), result);
-    return result;
+    return buffer.takePage();
   }
 
   /** Returns all groups. Called on the event loop. */
@@ -94,7 +93,7 @@ public final class AggregateCursor implements AggregateReader {
   private void collectGroups(
       List<AggregateGroup> collected, CompletableFuture<List<AggregateGroup>> result) {
     Futures.handleOutcome(
-        startRead(new CompletableFuture<>()),
+        startRead(),
         nextGroups -> {
           if (collected.addAll(nextGroups)) {
             collectGroups(collected, result);
@@ -106,14 +105,11 @@ public final class AggregateCursor implements AggregateReader {
   }
 
   private boolean hasFailed() {
-    return failure != null || latestRead.isCompletedExceptionally();
+    return failure != null || buffer.hasEnded();
   }
 
-  private CompletableFuture<List<AggregateGroup>> startRead(
-      CompletableFuture<List<AggregateGroup>> result) {
-    if (!latestRead.isDone() || latestRead.isCompletedExceptionally()) {
-      throw new InvalidRequestException("the previous read of the aggregate has not succeeded");
-    }
+  private CompletableFuture<List<AggregateGroup>> startRead() {
+    var result = new CompletableFuture<List<AggregateGroup>>();
     latestRead = result;
     continueRead();
     return result;

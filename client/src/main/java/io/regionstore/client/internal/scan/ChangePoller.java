@@ -33,7 +33,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,14 +74,15 @@ public final class ChangePoller implements ChangeReader, ChangePageReader {
   /** Its table id and stream id. A seek takes them from its first attempt. */
   private ChangeTokenContent stream;
 
+  private boolean wasStreamReplaced;
   private int runningCount;
   private int runningBacklogCount;
   private @Nullable CompletableFuture<List<ChangeStreamPage>> pendingPages;
   private EventLoop.@Nullable ScheduledTask timer;
   private @Nullable Throwable failure;
 
-  /** Guarded by this object's monitor. */
-  private CompletableFuture<?> lastRead = Futures.completedVoid();
+  private final PageBuffer<ChangeBatch> batchBuffer;
+  private final PageBuffer<List<ChangeStreamPage>> pageBuffer;
 
   public ChangePoller(
       ChangeFetcher fetcher,
@@ -96,6 +96,10 @@ public final class ChangePoller implements ChangeReader, ChangePageReader {
     this.scope = scope;
     this.mode = mode;
     this.maxPageCount = maxPageCount;
+    batchBuffer =
+        PageBuffer.createWithoutRetries(
+            router.context, () -> awaitPages().thenApply(this::createBatch));
+    pageBuffer = PageBuffer.createWithoutRetries(router.context, this::awaitPages);
     stream = start.toBuilder().clearCursors().build();
     start.getCursorsList().forEach(cursor -> addCursor(cursor, /* isLagging= */ true));
   }
@@ -110,28 +114,30 @@ public final class ChangePoller implements ChangeReader, ChangePageReader {
         ChangeTokenContent.newBuilder()
             .addCursors(ChangeCursor.newBuilder().setStartKey(range.start()).setEndKey(range.end()))
             .build();
-    return new ChangePoller(fetcher, start, mode, DEFAULT_MAX_PAGE_COUNT, scope).awaitCaughtUp();
+    var poller = new ChangePoller(fetcher, start, mode, DEFAULT_MAX_PAGE_COUNT, scope);
+    // The first attempt takes the stream from a cached schema, which may be outdated.
+    return poller
+        .awaitCaughtUp()
+        .exceptionallyCompose(
+            failure ->
+                poller.wasStreamReplaced
+                    ? seekToken(fetcher, range, mode, scope)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   @Override
   public CompletableFuture<ChangeBatch> readNextBatch() {
-    return startRead(() -> awaitPages().thenApply(this::createBatch));
+    return startRead(batchBuffer);
   }
 
   @Override
   public CompletableFuture<List<ChangeStreamPage>> readNextPages() {
-    return startRead(this::awaitPages);
+    return startRead(pageBuffer);
   }
 
   @SuppressWarnings("UndefinedEquals") // The futures are compared by identity.
-  private synchronized <T> CompletableFuture<T> startRead(Supplier<CompletableFuture<T>> action) {
-    if (!lastRead.isDone() || lastRead.isCompletedExceptionally()) {
-      return CompletableFuture.failedFuture(
-          new InvalidRequestException(
-              "the previous read of this change reader is outstanding, has failed or was cancelled"));
-    }
-    CompletableFuture<T> read = router.context.submit(0, action);
-    lastRead = read;
+  private <T> CompletableFuture<T> startRead(PageBuffer<T> buffer) {
+    CompletableFuture<T> read = buffer.takePage();
     router.context.timedResults.add(read);
     Futures.handleOutcome(read, (result, readFailure) -> router.context.timedResults.remove(read));
     if (router.context.isClosed()) {
@@ -293,6 +299,7 @@ public final class ChangePoller implements ChangeReader, ChangePageReader {
               .build();
     } else if (stream.getTableId() != schema.getTableId()
         || stream.getStreamId() != schema.requireChangeStreamId()) {
+      wasStreamReplaced = true;
       throw createExpiryError("it belongs to another table, or to a stream that was disabled");
     }
   }
