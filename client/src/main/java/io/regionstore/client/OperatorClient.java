@@ -3,6 +3,7 @@ package io.regionstore.client;
 import io.regionstore.protocol.ChangeCursor;
 import io.regionstore.protocol.ReplicaSource;
 import io.regionstore.rpc.RpcMethod;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -20,6 +21,12 @@ public interface OperatorClient extends RegionStoreClient {
 
   /** As {@link #readFromAnyServer}, for an idempotent change. */
   <Q, R> R writeToAnyServer(RpcMethod<Q, R> method, Q request);
+
+  /**
+   * Returns the timestamp that a put to the table would get now, and blocks. It needs the right
+   * {@code write}. A server of 0.4.0 or earlier returns none.
+   */
+  OptionalLong assignTimestampMicros(String tableName);
 
   /** Calls an idempotent {@code method} of the active master, with retries. */
   <Q, R> CompletableFuture<R> callMaster(RpcMethod<Q, R> method, Q request, boolean isWrite);

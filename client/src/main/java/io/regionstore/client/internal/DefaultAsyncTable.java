@@ -49,6 +49,7 @@ import io.regionstore.client.internal.write.BufferedBulkWriter;
 import io.regionstore.client.internal.write.FileLoad;
 import io.regionstore.client.internal.write.RangeDeletion;
 import io.regionstore.client.internal.write.TableWriter;
+import io.regionstore.client.internal.write.TimestampAssignment;
 import io.regionstore.client.internal.write.UpdateOperation;
 import io.regionstore.protocol.ChangeCursor;
 import io.regionstore.protocol.ChangeQuery;
@@ -59,6 +60,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -271,6 +273,10 @@ final class DefaultAsyncTable implements AsyncTable {
           return submitOperation(
               0, scope -> ChangePoller.seekToken(changeFetcher, range, mode, scope));
         });
+  }
+
+  CompletableFuture<OptionalLong> assignTimestampMicros() {
+    return submitOperation(0, scope -> TimestampAssignment.start(router, scope));
   }
 
   SharedLocationCache getSharedLocations() {

@@ -30,6 +30,7 @@ import io.regionstore.runtime.Environment;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** Wires the parts of one client together. Thread-safe. */
@@ -149,6 +150,11 @@ public final class DefaultClient implements GatewayClient, OperatorClient {
   @Override
   public <Q, R> R writeToAnyServer(RpcMethod<Q, R> method, Q request) {
     return caller.awaitWrite(() -> adminCaller.callAnyServer(method, request, /* isWrite= */ true));
+  }
+
+  @Override
+  public OptionalLong assignTimestampMicros(String tableName) {
+    return caller.awaitRead(getCachedTable(tableName, CallerIdentity.SELF)::assignTimestampMicros);
   }
 
   @Override

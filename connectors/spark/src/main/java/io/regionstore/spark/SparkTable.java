@@ -59,7 +59,10 @@ final class SparkTable implements SupportsRead, SupportsWrite {
       @Override
       public Write build() {
         return new TableWrite(
-            options, layout, Schemas.requireColumn(schema, Schemas.KEY, Schemas.BYTE_TYPES));
+            options,
+            layout,
+            Schemas.requireColumn(schema, Schemas.KEY, Schemas.BYTE_TYPES),
+            Schemas.findIndex(schema, Schemas.TIMESTAMP) >= 0);
       }
     };
   }

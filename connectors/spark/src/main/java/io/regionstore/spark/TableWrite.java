@@ -1,5 +1,7 @@
 package io.regionstore.spark;
 
+import io.regionstore.client.OperatorClient;
+import io.regionstore.client.RegionStoreClient;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.connector.write.BatchWrite;
 import org.apache.spark.sql.connector.write.DataWriter;
@@ -12,7 +14,8 @@ import org.apache.spark.sql.connector.write.WriterCommitMessage;
  * An append. Rows are visible once written, so the job has nothing to commit or abort. Every cell
  * has an explicit timestamp, so a repeated task writes the same cells.
  */
-record TableWrite(SourceOptions options, Layout layout, FieldCodec keyCodec)
+record TableWrite(
+    SourceOptions options, Layout layout, FieldCodec keyCodec, boolean hasTimestampColumn)
     implements Write, BatchWrite {
   private record WriterFactory(
       SourceOptions options, Layout layout, FieldCodec keyCodec, long defaultTimestampMicros)
@@ -35,8 +38,18 @@ record TableWrite(SourceOptions options, Layout layout, FieldCodec keyCodec)
 
   @Override
   public DataWriterFactory createBatchWriterFactory(PhysicalWriteInfo info) {
-    // Whole milliseconds are valid in tables of either granularity.
-    return new WriterFactory(options, layout, keyCodec, System.currentTimeMillis() * 1000);
+    return new WriterFactory(
+        options, layout, keyCodec, hasTimestampColumn ? 0 : fetchTimestampMicros());
+  }
+
+  /** The driver's clock may be wrong, and would then reorder the job and other clients' writes. */
+  private long fetchTimestampMicros() {
+    try (RegionStoreClient client = options.createClient()) {
+      return OperatorClient.fromClient(client)
+          .assignTimestampMicros(options.tableName())
+          // Whole milliseconds are valid in tables of either granularity.
+          .orElseGet(() -> System.currentTimeMillis() * 1000);
+    }
   }
 
   /** Several attempts of a task may commit, since they write the same cells. */

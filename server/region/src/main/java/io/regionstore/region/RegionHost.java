@@ -82,6 +82,7 @@ import io.regionstore.region.request.RequestRunner;
 import io.regionstore.region.request.RequestScheduler;
 import io.regionstore.region.request.RowApplier;
 import io.regionstore.region.request.TimeoutExtensionRequester;
+import io.regionstore.region.request.TimestampHandler;
 import io.regionstore.region.request.UpdateHandler;
 import io.regionstore.region.request.WriteHandler;
 import io.regionstore.region.transition.LoadSplitScheduler;
@@ -125,6 +126,7 @@ public final class RegionHost {
   private final MultiScanHandler multiScanHandler;
   private final ChangeReadHandler changeReadHandler;
   private final WriteHandler writeHandler;
+  private final TimestampHandler timestampHandler;
   private final UpdateHandler updateHandler;
   private final RangeDeleteHandler rangeDeleteHandler;
   private final LoadHandler loadHandler;
@@ -196,6 +198,7 @@ public final class RegionHost {
     readHandler = new ReadHandler(host, router, runner);
     multiScanHandler = new MultiScanHandler(host, router, runner, readHandler);
     writeHandler = new WriteHandler(host, router, runner, admission, applier, presorter);
+    timestampHandler = new TimestampHandler(host, router);
     updateHandler = new UpdateHandler(host, router, runner, admission, applier, presorter);
 
     var commitQueue = new CommitQueue(host, committer, fileService);
@@ -251,7 +254,11 @@ public final class RegionHost {
 
   /** Applies the accepted rows of a client's request in order. */
   public CompletableFuture<WriteResponse> write(WriteRequest request) {
-    return Futures.invoke(() -> writeHandler.write(request));
+    return Futures.invoke(
+        () ->
+            request.length() == 0
+                ? CompletableFuture.completedFuture(timestampHandler.assignTimestamp(request))
+                : writeHandler.write(request));
   }
 
   /**

@@ -1,0 +1,37 @@
+package io.regionstore.region.request;
+
+import io.regionstore.protocol.WriteRequest;
+import io.regionstore.protocol.WriteResponse;
+import io.regionstore.region.core.HostContext;
+import io.regionstore.region.core.Rejections;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.storage.row.Bytes;
+
+/** Serves a write without rows, which asks for the timestamp that a put would get. */
+public final class TimestampHandler {
+  private final HostContext host;
+  private final RequestRouter router;
+
+  public TimestampHandler(HostContext host, RequestRouter router) {
+    this.host = host;
+    this.router = router;
+  }
+
+  public WriteResponse assignTimestamp(WriteRequest request) {
+    request.releaseEntries();
+    RequestRouter.Routes routes = router.getRoutes(request.tableId(), request.schemaVersion());
+    WriteResponse.Builder response = WriteResponse.newBuilder();
+    if (routes.findServingRegion(Bytes.EMPTY, /* isReverse= */ false) == null) {
+      return response
+          .addRejections(routes.createRejection(Bytes.EMPTY, /* isReverse= */ false))
+          .build();
+    }
+    try {
+      response.setAssignedTimestampMicros(
+          host.timestamps().assignTimestampMicros(routes.getSchema()));
+    } catch (StoreException failure) {
+      response.addRejections(Rejections.createFromFailure(failure));
+    }
+    return response.build();
+  }
+}
