@@ -8,6 +8,9 @@ import java.util.concurrent.CompletableFuture;
  * <p>Mutations of one row take effect in the order in which they were added, across any retries. If
  * one fails, those that wait behind it are rejected, and later ones wait until it can no longer be
  * applied.
+ *
+ * <p>Under a rate limit or behind a backlog that is draining, a row waits beyond the operation
+ * timeout.
  */
 public interface BulkWriter extends AutoCloseable {
   /** The default bound on the bytes that have been added and not yet acknowledged. */

@@ -25,6 +25,7 @@ public final class InvalidRequestException extends RegionStoreException {
   }
 
   private final Reason reason;
+  private final boolean isSpecificToRow;
 
   @InternalApi
   public InvalidRequestException(String message) {
@@ -44,8 +45,34 @@ public final class InvalidRequestException extends RegionStoreException {
   @InternalApi
   public InvalidRequestException(
       ErrorCode code, Reason reason, String message, @Nullable Throwable cause) {
+    this(code, reason, message, cause, /* isSpecificToRow= */ false);
+  }
+
+  private InvalidRequestException(
+      ErrorCode code,
+      Reason reason,
+      String message,
+      @Nullable Throwable cause,
+      boolean isSpecificToRow) {
     super(code, message, cause);
     this.reason = reason;
+    this.isSpecificToRow = isSpecificToRow;
+  }
+
+  /** Returns a failure for which {@link #isSpecificToRow} is true. */
+  @InternalApi
+  public static InvalidRequestException createForRow(String message) {
+    return new InvalidRequestException(
+        ErrorCode.INVALID_ARGUMENT, Reason.OTHER, message, null, /* isSpecificToRow= */ true);
+  }
+
+  /**
+   * Returns whether a server has rejected the content of one row. Any other failure may concern the
+   * table, the request or the caller, and is no evidence that the row is invalid.
+   */
+  @InternalApi
+  public boolean isSpecificToRow() {
+    return isSpecificToRow;
   }
 
   public Reason getReason() {
@@ -55,6 +82,6 @@ public final class InvalidRequestException extends RegionStoreException {
   @Override
   @InternalApi
   public RegionStoreException copyWithMessage(String message) {
-    return new InvalidRequestException(getCode(), reason, message, this);
+    return new InvalidRequestException(getCode(), reason, message, this, isSpecificToRow);
   }
 }

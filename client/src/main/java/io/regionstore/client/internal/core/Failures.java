@@ -50,7 +50,9 @@ public final class Failures {
       return failure;
     }
     if (failure instanceof InvalidRequestException invalid) {
-      return new InvalidRequestException(invalid.getCode(), invalid.getReason(), message, null);
+      return invalid.isSpecificToRow()
+          ? InvalidRequestException.createForRow(message)
+          : new InvalidRequestException(invalid.getCode(), invalid.getReason(), message, null);
     }
     return failure instanceof OutcomeUnknownException
         ? new OutcomeUnknownException(message, null)

@@ -40,6 +40,14 @@ public abstract class Operation {
   /** Whether an attempt was part of a large write request. Its retries then stay bulk work. */
   boolean wasSentAsBulk;
 
+  /** Whether the latest attempt was rejected because of a rate limit or an overload. */
+  boolean wasOverloaded;
+
+  /**
+   * Whether the operation has expired without an effect, while it waited for a server's capacity.
+   */
+  public boolean hasExpiredInBacklog;
+
   /** The schema of the latest attempt. */
   public @Nullable Schema attemptSchema;
 

@@ -1,7 +1,9 @@
 package io.regionstore.client.internal.routing;
 
+import io.regionstore.client.InvalidRequestException;
 import io.regionstore.client.internal.core.Failures;
 import io.regionstore.client.internal.core.RetryTiming;
+import io.regionstore.client.internal.core.Schema;
 import io.regionstore.protocol.Rejection;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
@@ -20,10 +22,16 @@ public final class RetryPolicy {
 
   private final ClientContext context;
   private final TableRouter router;
+  private OptionalLong lastRateLimitNanos = OptionalLong.empty();
 
   RetryPolicy(ClientContext context, TableRouter router) {
     this.context = context;
     this.router = router;
+  }
+
+  /** Returns whether a rate limit has rejected an attempt on the table since {@code timeNanos}. */
+  public boolean wasRateLimitedSince(long timeNanos) {
+    return lastRateLimitNanos.isPresent() && lastRateLimitNanos.getAsLong() - timeNanos >= 0;
   }
 
   public void handleRejection(Call<?> call, Rejection rejection) {
@@ -34,7 +42,13 @@ public final class RetryPolicy {
     String message = ErrorMessages.abbreviateText(rejection.getMessage());
     String detail = message.isEmpty() ? "" : " (" + message + ")";
     String cause = call.server + " responded with " + rejection.getReason() + detail;
-    operations.forEach(operation -> operation.retryCause = cause);
+    for (Operation operation : operations) {
+      operation.retryCause = cause;
+      operation.wasOverloaded = rejection.getReason() == Rejection.Reason.OVERLOADED;
+    }
+    if (rejection.getIsRateLimited()) {
+      lastRateLimitNanos = OptionalLong.of(context.loop.getMonotonicNanos());
+    }
     if (rejection.getNeedsClockConfirmation()) {
       operations.forEach(operation -> awaitClockConfirmation(operation, rejection, message));
       return;
@@ -52,9 +66,7 @@ public final class RetryPolicy {
         }
         backOff(operations, rejection, RetryTiming.MAX_OVERLOAD_BACKOFF_NANOS);
       }
-      case INVALID ->
-          operations.forEach(
-              operation -> router.fail(operation, ErrorCode.INVALID_ARGUMENT, message));
+      case INVALID -> operations.forEach(operation -> failAsInvalid(operation, message));
       case STALE_OPERATION_ID -> {
         operations.forEach(operation -> renewId(operation, rejection));
         backOff(operations, rejection, RetryTiming.MAX_BACKOFF_NANOS);
@@ -81,6 +93,7 @@ public final class RetryPolicy {
     for (Operation operation : call.releaseRemaining()) {
       operation.isAmbiguous |= Failures.isAmbiguous(code);
       operation.retryCause = cause;
+      operation.wasOverloaded = false;
       boolean mayBeFailureOfOtherRead = operation.wasCoalesced && call.operations.size() > 1;
       // Only a lookup can tell whether the table is gone or just unknown to this server.
       if (Failures.isRetryable(failure) || code == ErrorCode.NOT_FOUND || mayBeFailureOfOtherRead) {
@@ -89,6 +102,18 @@ public final class RetryPolicy {
         router.fail(operation, code, cause);
       }
     }
+  }
+
+  /**
+   * A server executes an attempt only under the attempt's schema, and a replica rejects all rows.
+   */
+  private void failAsInvalid(Operation operation, String message) {
+    Schema schema = operation.attemptSchema;
+    router.failAsInvalid(
+        operation,
+        schema == null || schema.getMessage().hasReplicaSource()
+            ? new InvalidRequestException(message)
+            : InvalidRequestException.createForRow(message));
   }
 
   private void awaitClockConfirmation(Operation operation, Rejection rejection, String message) {

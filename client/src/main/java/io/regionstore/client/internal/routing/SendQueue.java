@@ -47,7 +47,7 @@ final class SendQueue {
 
   /** Sheds {@code call}, or acquires its bytes and runs {@code sender}, now or later. */
   void submitCall(Call<?> call, Runnable sender) {
-    entries.add(new Entry(call, sender, call.operations.get(0).startNanos, submittedCount++));
+    entries.add(new Entry(call, sender, call.operations.get(0).getSubmitNanos(), submittedCount++));
     queuedBytes += call.sizeBytes;
     drainEntries();
   }

@@ -160,6 +160,8 @@ public final class TableRouter {
   /** Ends the unfinished {@code operation}, which cannot complete by its deadline. */
   void failAsExpired(Operation operation) {
     RegionStoreException failure = timeoutFailures.getFailure(operation);
+    operation.hasExpiredInBacklog =
+        !operation.mayHaveTakenEffect() && (operation.wasOverloaded || operation.call != null);
     finish(operation);
     operation.reportFailure(failure);
   }

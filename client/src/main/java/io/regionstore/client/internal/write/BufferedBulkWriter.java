@@ -75,7 +75,9 @@ public final class BufferedBulkWriter implements BulkWriter {
     this.caller = caller;
     this.maxBufferedBytes = maxBufferedBytes;
     this.failureListener = failureListener;
-    this.sequencer = new RowSequencer(writer, this::handleOutcome, CallerScope.UNLIMITED);
+    this.sequencer =
+        new RowSequencer(
+            writer, this::handleOutcome, CallerScope.UNLIMITED, /* outlastsBacklog= */ true);
   }
 
   @Override

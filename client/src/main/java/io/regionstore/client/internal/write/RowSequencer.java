@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +42,16 @@ final class RowSequencer implements OutcomeListener {
   /** The successors that may start. The first stays here while it starts. */
   private final Queue<RowWrite> startableWrites = new ArrayDeque<>();
 
-  RowSequencer(TableWriter writer, OutcomeListener listener, CallerScope scope) {
+  private final boolean outlastsBacklog;
+  private OptionalLong lastAcknowledgementNanos = OptionalLong.empty();
+
+  /**
+   * @param outlastsBacklog whether a row that expires in a backlog starts again, provided that a
+   *     rate limit or an acknowledgement during its timeout shows that the table is merely slow
+   */
+  RowSequencer(
+      TableWriter writer, OutcomeListener listener, CallerScope scope, boolean outlastsBacklog) {
+    this.outlastsBacklog = outlastsBacklog;
     this.writer = writer;
     this.listener = listener;
     this.scope = scope;
@@ -60,6 +70,14 @@ final class RowSequencer implements OutcomeListener {
 
   @Override
   public void handleOutcome(RowWrite write, @Nullable RegionStoreException failure) {
+    if (failure == null) {
+      lastAcknowledgementNanos = OptionalLong.of(writer.getNowNanos());
+    } else if (outlastsBacklog && write.hasExpiredInBacklog && isTableSlowSince(write.startNanos)) {
+      RowWrite replacement = write.createReplacement();
+      lastWritesByKey.replace(ByteBuffer.wrap(write.key), write, replacement);
+      replacement.start();
+      return;
+    }
     RowWrite successor = write.successor;
     if (failure instanceof OutcomeUnknownException) {
       expiryNanosByKey.remove(ByteBuffer.wrap(write.key));
@@ -81,6 +99,12 @@ final class RowSequencer implements OutcomeListener {
     } else {
       failSuccessors(successor, requireNonNull(failure));
     }
+  }
+
+  private boolean isTableSlowSince(long timeNanos) {
+    return writer.wasRateLimitedSince(timeNanos)
+        || (lastAcknowledgementNanos.isPresent()
+            && lastAcknowledgementNanos.getAsLong() - timeNanos > 0);
   }
 
   private @Nullable Long findExpiryNanos(byte[] key) {

@@ -7,6 +7,7 @@ import io.regionstore.client.RegionStoreException;
 import io.regionstore.client.internal.core.CallerScope;
 import io.regionstore.client.internal.core.Failures;
 import io.regionstore.client.internal.core.MutationSnapshot;
+import io.regionstore.client.internal.core.RetryTiming;
 import io.regionstore.client.internal.core.Schema;
 import io.regionstore.client.internal.routing.Call;
 import io.regionstore.client.internal.routing.Operation;
@@ -22,6 +23,7 @@ import io.regionstore.rpc.Address;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +67,22 @@ public final class TableWriter {
       enqueueNanos = OptionalLong.of(router.context.loop.getMonotonicNanos());
     }
 
+    /**
+     * Returns an unstarted write with a new timeout, which takes this one's position in a backlog.
+     */
+    RowWrite createReplacement() {
+      var replacement = new RowWrite(mutation, index, listener, scope);
+      replacement.successor = successor;
+      replacement.enqueueNanos = OptionalLong.of(getSubmitNanos());
+      replacement.retryCause = Objects.requireNonNullElse(retryCause, "the server has a backlog");
+      long restartNanos = getNowNanos() + RetryTiming.MAX_OVERLOAD_BACKOFF_NANOS;
+      replacement.notBeforeNanos =
+          notBeforeNanos != null && notBeforeNanos - restartNanos > 0
+              ? notBeforeNanos
+              : restartNanos;
+      return replacement;
+    }
+
     @Override
     public long getSubmitNanos() {
       return enqueueNanos.orElse(startNanos);
@@ -83,7 +101,9 @@ public final class TableWriter {
       long delayNanos =
           notBeforeNanos == null ? 0 : -router.context.timing.getElapsedNanos(notBeforeNanos);
       if (delayNanos > 0) {
-        retryCause = "an earlier mutation of the same row has an unknown outcome";
+        retryCause =
+            Objects.requireNonNullElse(
+                retryCause, "an earlier mutation of the same row has an unknown outcome");
         router.context.loop.schedule(Duration.ofNanos(delayNanos), () -> router.route(this));
         return;
       }
@@ -106,6 +126,10 @@ public final class TableWriter {
   public TableWriter(TableRouter router) {
     this.router = router;
     this.grouper = new RequestGrouper<>(router, this::sendRequest);
+  }
+
+  boolean wasRateLimitedSince(long timeNanos) {
+    return router.retryPolicy.wasRateLimitedSince(timeNanos);
   }
 
   long getNowNanos() {
