@@ -23,6 +23,6 @@ A request exempts a cell by negating its timestamp, which every release has reje
 The presorter of wide rows keeps the exemption, and an increment exempts the timestamp that it has read. The price: a program with the old jar cannot copy such a cell into a family with an age limit, and nor can the old `import`.
 
 **Undecidable.** Without an age limit, the old jar's put in nanoseconds equals that of a program which numbers all its versions so, and works.
-Another program's file in export form equals an export of 0.3.0, which has no marker. So both are a [limit](../../docs/limits.md#scope), and each has a test of that behaviour.
+Another program's file in export form equals an export of 0.3.0, which has no marker. Both were first called a limit, and are [now rejected](../bugs/nanoseconds-hide-later-writes.md) unless the caller opts in.
 
 **Not covered.** The gateway has no exemption. The time ranges of reads and deletes are not checked, since they must be able to name such cells to remove them.

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 
 /**
  * The unit of a time since 1970. The years 1980 to 2099 have disjoint ranges of numbers in the four
@@ -24,6 +25,12 @@ public enum TimestampUnit {
   private static final long PROBABLE_END_SECONDS = 4_102_444_800L;
 
   private static final List<TimestampUnit> UNITS = List.of(values());
+
+  /** A day from 1970 to 2099, optionally with a time in minutes, seconds or milliseconds. */
+  private static final Pattern COMPACT_DATE =
+      Pattern.compile(
+          "(19[7-9][0-9]|20[0-9]{2})(0[1-9]|1[0-2])(0[1-9]|[12][0-9]|3[01])"
+              + "(([01][0-9]|2[0-3])[0-5][0-9]([0-5][0-9]([0-9]{3})?)?)?");
 
   private final String symbol;
   private final TimeUnit timeUnit;
@@ -50,6 +57,14 @@ public enum TimestampUnit {
     return timestamp >= 300_000_000L && timestamp < 10_000_000_000_000L;
   }
 
+  /**
+   * Returns whether {@code digits} is a date such as 20270131 or 20270131080000. No such number is
+   * a time from 1980 to 2099 in any unit.
+   */
+  public static boolean isCompactDate(String digits) {
+    return COMPACT_DATE.matcher(digits).matches();
+  }
+
   /** Returns whether {@code timestampMicros} is after the year 2099. */
   public static boolean followsProbableYears(long timestampMicros) {
     return timestampMicros >= PROBABLE_END_SECONDS * MICROSECONDS.unitsPerSecond;
@@ -63,6 +78,15 @@ public enum TimestampUnit {
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns why {@code timestamp} is probably not in this unit, as the predicate of a message. */
+  public Optional<String> findMismatch(long timestamp) {
+    return isCompactDate(Long.toString(timestamp))
+        ? Optional.of(
+            "is probably a date without separators, not a number of %s since 1970"
+                .formatted(name().toLowerCase(Locale.ROOT)))
+        : findOtherProbableUnit(timestamp).map(unit -> unit.describeMismatch(timestamp, this));
   }
 
   /** Returns the predicate of an error message, such as "is probably in seconds (2027-...)". */

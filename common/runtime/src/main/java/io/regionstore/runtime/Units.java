@@ -9,6 +9,7 @@ import java.util.regex.Pattern;
 /** Parses quantities as operators write them. Throws {@link IllegalArgumentException} otherwise. */
 public final class Units {
   private static final Pattern QUANTITY = Pattern.compile("\\s*([0-9]{1,18})\\s*([a-z]*)\\s*");
+  private static final Pattern MONTHS = Pattern.compile("\\s*[0-9]+\\s*M\\s*");
   private static final Map<String, Long> BYTES_BY_UNIT =
       Map.of(
           "",
@@ -46,6 +47,11 @@ public final class Units {
   }
 
   public static Duration parseDuration(String text) {
+    if (MONTHS.matcher(text).matches()) {
+      throw new IllegalArgumentException(
+          "the unit of '%s' can mean months or minutes: write m for minutes, or a number of days such as 180d"
+              .formatted(text));
+    }
     return Duration.ofMillis(
         parseQuantity(
             text,

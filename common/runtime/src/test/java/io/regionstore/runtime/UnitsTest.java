@@ -17,6 +17,14 @@ class UnitsTest {
   }
 
   @Test
+  void rejectsUnitThatCanMeanMonths() {
+    assertThat(Units.parseDuration("6m")).isEqualTo(Duration.ofMinutes(6));
+    for (String text : List.of("6M", " 6 M ")) {
+      assertThatThrownBy(() -> Units.parseDuration(text)).hasMessageContaining("months or minutes");
+    }
+  }
+
+  @Test
   void namesTheSettingAndTheValueThatItRejects() {
     Setting<Long> setting = Setting.ofSize("cache-size", "1MiB", "A size.");
     for (String text : List.of("0", "-1", "1.5GiB", "12parsecs", "999999999999TiB", "")) {

@@ -2,6 +2,7 @@ package io.regionstore.spark;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.regionstore.protocol.TimestampUnit;
 import java.io.Serializable;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -13,6 +14,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.Decimal;
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class FieldCodec implements Serializable {
   private static final long SECONDS_OF_1980 = 315_532_800L;
   private static final long MILLIS_OF_2100 = 4_102_444_800_000L;
+
+  private static final Pattern NON_FINITE_NUMBER = Pattern.compile("[+-]?(NaN|Infinity)");
 
   private interface Conversion<T, R extends @Nullable Object>
       extends Function<T, R>, Serializable {}
@@ -63,7 +67,9 @@ final class FieldCodec implements Serializable {
   long getMicros(InternalRow row) {
     checkNotNull(row);
     long micros = row.getLong(index);
-    if (micros >= SECONDS_OF_1980 && micros < MILLIS_OF_2100 && type instanceof LongType) {
+    if (type instanceof LongType
+        && ((micros >= SECONDS_OF_1980 && micros < MILLIS_OF_2100)
+            || TimestampUnit.isCompactDate(Long.toString(micros)))) {
       throw new IllegalArgumentException(
           "the column '%s' holds %d, which is probably not in microseconds. Convert it with timestamp_seconds, timestamp_millis or timestamp_micros"
               .formatted(name, micros));
@@ -114,8 +120,10 @@ final class FieldCodec implements Serializable {
       case "short" -> createTextConversions(String::valueOf, Short::valueOf);
       case "integer" -> createTextConversions(String::valueOf, Integer::valueOf);
       case "long" -> createTextConversions(String::valueOf, Long::valueOf);
-      case "float" -> createTextConversions(String::valueOf, Float::valueOf);
-      case "double" -> createTextConversions(String::valueOf, Double::valueOf);
+      case "float" ->
+          createTextConversions(String::valueOf, text -> parseFloatingPoint(text, Float::valueOf));
+      case "double" ->
+          createTextConversions(String::valueOf, text -> parseFloatingPoint(text, Double::valueOf));
       case "date" ->
           createTextConversions(
               value -> LocalDate.ofEpochDay((Integer) value).toString(),
@@ -149,6 +157,18 @@ final class FieldCodec implements Serializable {
 
   private static Instant convertToInstant(Object micros) {
     return Instant.EPOCH.plus((Long) micros, ChronoUnit.MICROS);
+  }
+
+  /** {@code parser} alone accepts Java's suffixes and hexadecimal form, and overflows silently. */
+  private static Number parseFloatingPoint(String text, Function<String, Number> parser) {
+    Number number = parser.apply(text);
+    if (!NON_FINITE_NUMBER.matcher(text).matches()) {
+      boolean isZero = new BigDecimal(text).signum() == 0;
+      if (Double.isInfinite(number.doubleValue()) || (number.doubleValue() == 0 && !isZero)) {
+        throw new IllegalArgumentException("the number is outside the range of the type");
+      }
+    }
+    return number;
   }
 
   private static boolean parseBoolean(String text) {

@@ -3,6 +3,7 @@ package io.regionstore.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.regionstore.client.Cell;
 import io.regionstore.client.Retention;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
@@ -253,6 +254,44 @@ class DataSourceTest extends SparkFixture {
 
     writer.option("allowAnyTimestamp", true).save();
     assertThat(table.get("k")).isPresent();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DOUBLE, 72F",
+    "DOUBLE, 5d",
+    "DOUBLE, 0x10p0",
+    "DOUBLE, 1e999",
+    "FLOAT, 1e50",
+    "FLOAT, 1e-60"
+  })
+  void failsReadOfTextThatDoesNotFitFloatingPointType(String type, String text) {
+    String tableName = "unfit-" + text;
+    createTable(tableName).put("k", FAMILY, "speed", text);
+
+    Dataset<Row> rows = createReader(tableName).schema("key STRING, speed " + type).load();
+
+    assertThatThrownBy(rows::collectAsList).hasMessageContaining("which is not a valid");
+  }
+
+  @Test
+  void takesTimestampOfJobFromCluster() {
+    Table table = createTable("assigned");
+
+    for (int index = 0; index < 3; index++) {
+      table.put("k", FAMILY, "q", "put");
+      createWriter(spark.sql("SELECT 'k' key, 'job' q"), "assigned").save();
+    }
+
+    List<Cell> cells =
+        table.get(new byte[] {'k'}, Selection.NEWEST.withAllVersions()).orElseThrow().getCells();
+    assertThat(cells)
+        .map(Cell::getValueAsString)
+        .containsExactly("job", "put", "job", "put", "job", "put");
+    // The driver's clock gives only whole milliseconds.
+    assertThat(cells)
+        .anyMatch(
+            cell -> cell.getValueAsString().equals("job") && cell.timestampMicros() % 1000 != 0);
   }
 
   @Test

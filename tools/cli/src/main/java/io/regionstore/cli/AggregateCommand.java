@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 
 /** {@code regionstore aggregate}. */
 @Command(
@@ -61,7 +62,7 @@ final class AggregateCommand extends ClientCommand.ForTable {
       names = "--json-field",
       paramLabel = "NAME",
       description =
-          "Values are JSON objects, whatever the type, and this top-level field is the number. Cells without it are left out.")
+          "Values are JSON objects, and this top-level field is the number. Cells without it are left out.")
   private @Nullable String jsonField;
 
   @Option(names = "--group-by-series", description = "Print groups for each series.")
@@ -108,6 +109,10 @@ final class AggregateCommand extends ClientCommand.ForTable {
   private NumericColumn createColumn() {
     byte[] qualifier = column.requireQualifier();
     if (jsonField != null) {
+      if (valueType != ValueType.TEXT) {
+        throw new ParameterException(
+            command.commandLine(), "expected either --json-field or --value-type " + valueType);
+      }
       return NumericColumn.ofJsonField(column.family(), qualifier, jsonField);
     }
     return switch (valueType) {

@@ -68,14 +68,11 @@ final class TimeRangeArguments {
   }
 
   private static long checkUnit(long micros) {
-    Optional<TimestampUnit> unit = TimestampUnit.MICROSECONDS.findOtherProbableUnit(micros);
-    if (unit.isPresent()) {
+    Optional<String> mismatch = TimestampUnit.MICROSECONDS.findMismatch(micros);
+    if (mismatch.isPresent()) {
       throw new IllegalArgumentException(
-          "%d %s; if it is in microseconds, write %s"
-              .formatted(
-                  micros,
-                  unit.get().describeMismatch(micros, TimestampUnit.MICROSECONDS),
-                  formatTime(micros)));
+          "%d %s. Write a date as 2027-01-31; if it is in microseconds, write %s"
+              .formatted(micros, mismatch.get(), formatTime(micros)));
     }
     return micros;
   }

@@ -43,7 +43,7 @@ final class WriteCommands {
     @Option(
         names = "--allow-any-timestamp",
         description =
-            "Accept a timestamp that is probably in seconds, milliseconds or nanoseconds.")
+            "Accept a timestamp that is probably in seconds, milliseconds or nanoseconds, or a date.")
     private boolean allowsAnyTimestamp;
 
     @Override
@@ -65,13 +65,12 @@ final class WriteCommands {
     }
 
     private static void checkUnit(long timestamp) {
-      TimestampUnit unit = TimestampUnit.MICROSECONDS.findOtherProbableUnit(timestamp).orElse(null);
-      if (unit != null) {
+      String mismatch = TimestampUnit.MICROSECONDS.findMismatch(timestamp).orElse(null);
+      if (mismatch != null) {
         throw new StoreException(
             ErrorCode.INVALID_ARGUMENT,
             "--timestamp %d %s. Convert it, or give --allow-any-timestamp"
-                .formatted(
-                    timestamp, unit.describeMismatch(timestamp, TimestampUnit.MICROSECONDS)));
+                .formatted(timestamp, mismatch));
       }
     }
   }
@@ -127,6 +126,14 @@ final class WriteCommands {
         throw new ParameterException(
             command.commandLine(),
             "expected either --all, or a non-empty --prefix, --start or --end");
+      }
+      // An unset shell variable would otherwise remove that bound.
+      for (String name : List.of("--prefix", "--start", "--end")) {
+        if (command.commandLine().getParseResult().matchedOptionValue(name, "absent").isEmpty()) {
+          throw new ParameterException(
+              command.commandLine(),
+              "%s is empty. To delete without that bound, omit the option".formatted(name));
+        }
       }
       client
           .getTable(tableName)

@@ -24,6 +24,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Every client command against one cluster of real processes. Each test has its own table. */
 class ClientCommandsTest {
@@ -93,6 +95,22 @@ class ClientCommandsTest {
     assertThat(cluster.queryField(command, "key")).isEmpty();
     assertThat(cluster.queryField("changes streamed --start-time " + positions.getFirst(), "key"))
         .containsExactly("b");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "table create months --family f:max-age=6M, 2, months or minutes",
+    "table alter ambiguous --change-retention 1M, 2, months or minutes",
+    "count ambiguous --start-time 20260922, 2, date without separators",
+    "scan ambiguous --end-time 20260922080000, 2, date without separators",
+    "changes ambiguous --start-time 202609220800, 2, date without separators",
+    "put ambiguous a f:q=1 --timestamp 20260922, 1, date without separators",
+    "aggregate ambiguous --column f:q --json-field a --value-type int64, 2, expected either",
+    "delete-range ambiguous --start a --end=, 2, --end is empty",
+    "delete-range ambiguous --start= --end b, 2, --start is empty"
+  })
+  void rejectsAmbiguousArgument(String command, int expectedStatus, String expectedMessage) {
+    cluster.execute(command).expectError(expectedStatus, expectedMessage);
   }
 
   @Test

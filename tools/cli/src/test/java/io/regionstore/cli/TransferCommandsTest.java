@@ -206,10 +206,12 @@ class TransferCommandsTest {
         EXPORT_HEADER
             + "a,f,q,9223372036854775806,v\nb,f,q,1799222400000000000,v\nc,f,q,1799222400,v\n";
 
+    CommandResult export = cluster.execute("export deliberate");
+    assertThat(export.errors()).containsOnlyOnce("'import' needs --allow-any-timestamp");
+
     CommandResult restore =
         cluster.execute(
-            "import deliberate-copy "
-                + writeFile(cluster.execute("export deliberate").expectSuccess()));
+            "import deliberate-copy --allow-any-timestamp " + writeFile(export.expectSuccess()));
 
     restore.expectSuccess();
     assertThat(restore.errors())
@@ -219,16 +221,23 @@ class TransferCommandsTest {
     assertThat(cluster.execute("export deliberate-copy").expectSuccess()).isEqualTo(expectedExport);
   }
 
-  /** A limit in docs/limits.md: the export of a deliberate timestamp has the same bytes. */
   @Test
-  void nanosecondsInExportFormHideLaterWrite() throws IOException {
+  void rejectsNanosecondsInExportForm() throws IOException {
     cluster.execute("table create hidden --family f:max-versions=1:max-age=100d").expectSuccess();
-    String content = EXPORT_HEADER + "a,f,q,1799222400000000000,stale\n";
+    String json =
+        "{'key':'a','cells':[{'family':'f','qualifier':'q','timestamp':1799222400000000000,'value':'stale'}]}\n";
 
-    cluster.execute("import hidden " + writeFile(content)).expectSuccess();
+    for (String content :
+        List.of(EXPORT_HEADER + "a,f,q,1799222400000000000,stale\n", json.replace('\'', '"'))) {
+      for (String command : List.of("import hidden ", "import hidden --bulk ")) {
+        CommandResult result = cluster.execute(command + writeFile(content));
+        assertThat(result.exitStatus()).isEqualTo(1);
+        assertThat(result.errors()).contains("probably in nanoseconds", "--allow-any-timestamp");
+      }
+    }
     cluster.execute("put hidden a f:q=later").expectSuccess();
 
-    assertThat(cluster.execute("export hidden").expectSuccess()).isEqualTo(content);
+    assertThat(cluster.execute("export hidden").expectSuccess()).endsWith(",later\n");
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.regionstore.importexport;
 
 import io.regionstore.client.Cell;
 import io.regionstore.protocol.ByteText;
+import io.regionstore.protocol.TimestampUnit;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -133,8 +134,21 @@ final class ColumnMapping {
         FieldText.encodeText(qualifier, /* hasEscapes= */ true),
         options.timestamps().requiresConversion()
             ? timestampParser.parseMicros(timestamp)
-            : InputRow.parseTimestamp(timestamp),
+            : checkExportedTimestamp(InputRow.parseTimestamp(timestamp)),
         FieldText.encodeText(value, /* hasEscapes= */ true));
+  }
+
+  /** Another program's file has the same bytes as the export of a deliberate timestamp. */
+  private long checkExportedTimestamp(long timestamp) {
+    if (Exporter.needsImportOption(timestamp) && !options.timestamps().allowsAnyTimestamp()) {
+      throw new IllegalArgumentException(
+          "timestamp=%d %s, so its cell would hide every later write. Give --timestamp-unit ns, or --allow-any-timestamp to keep it"
+              .formatted(
+                  timestamp,
+                  TimestampUnit.NANOSECONDS.describeMismatch(
+                      timestamp, TimestampUnit.MICROSECONDS)));
+    }
+    return timestamp;
   }
 
   void checkFamily(String family) {

@@ -7,6 +7,7 @@ import de.siegmar.fastcsv.writer.LineDelimiter;
 import io.regionstore.client.Cell;
 import io.regionstore.client.Row;
 import io.regionstore.protocol.ByteText;
+import io.regionstore.protocol.TimestampUnit;
 import java.io.IOException;
 import java.io.Writer;
 import java.util.List;
@@ -58,6 +59,11 @@ public final class Exporter {
     return rowCount;
   }
 
+  /** Returns whether an import accepts {@code timestamp} only with --allow-any-timestamp. */
+  static boolean needsImportOption(long timestamp) {
+    return TimestampUnit.NANOSECONDS.isProbableUnitOf(timestamp);
+  }
+
   private static void writeJsonRow(JsonGenerator json, Row row) throws IOException {
     json.writeStartObject();
     json.writeStringField("key", ByteText.format(row.getKey()));
@@ -78,8 +84,16 @@ public final class Exporter {
   private static long writeRows(Iterable<Row> rows, Progress progress, RowWriter writer)
       throws IOException {
     long rowCount = 0;
+    boolean hasPrintedNote = false;
     for (Row row : rows) {
       writer.writeRow(row);
+      if (!hasPrintedNote
+          && row.getCells().stream().anyMatch(cell -> needsImportOption(cell.timestampMicros()))) {
+        hasPrintedNote = true;
+        progress.printMessage(
+            "note: the row '%s' has a timestamp that looks like nanoseconds, so 'import' needs --allow-any-timestamp"
+                .formatted(ByteText.format(row.getKey())));
+      }
       progress.update(++rowCount);
     }
     return rowCount;

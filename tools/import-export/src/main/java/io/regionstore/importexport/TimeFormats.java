@@ -61,6 +61,16 @@ public final class TimeFormats {
     return format;
   }
 
+  /** Returns whether {@code format} omits the century, and so reads 99 as 2099. */
+  static boolean hasTwoDigitYear(DateTimeFormatter format) {
+    ZonedDateTime time = SAMPLE_TIME.withYear(1999);
+    try {
+      return getLocalDateTime(format.parse(format.format(time))).getYear() != time.getYear();
+    } catch (DateTimeException contradictoryWeekday) {
+      return true;
+    }
+  }
+
   /** Returns midnight if {@code parsed} has no time field. */
   static LocalDateTime getLocalDateTime(TemporalAccessor parsed) {
     boolean hasTimeField =

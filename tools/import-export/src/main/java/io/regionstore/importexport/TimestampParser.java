@@ -5,6 +5,7 @@ import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDateTime;
+import java.time.Year;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
@@ -36,6 +37,9 @@ final class TimestampParser {
   private final String columnName;
   private final TimestampOptions options;
 
+  /** The last year that the format determines. A later one may belong to the previous century. */
+  private final int maxUnambiguousYear;
+
   /** The one that matched last is first. Formats that match the same text agree on its value. */
   private final List<DateTimeFormatter> formats;
 
@@ -43,6 +47,10 @@ final class TimestampParser {
     this.columnName = columnName;
     this.options = options;
     DateTimeFormatter format = options.format();
+    maxUnambiguousYear =
+        format != null && TimeFormats.hasTwoDigitYear(format)
+            ? Year.now(ZoneOffset.MAX).getValue()
+            : Year.MAX_VALUE;
     formats =
         new ArrayList<>(format == null ? TimeFormats.createBuiltInFormats() : List.of(format));
   }
@@ -98,6 +106,11 @@ final class TimestampParser {
           "is %s with --timestamp-unit %s, so its cells would hide every later write. Give a --timestamp-format such as yyyyMMddHHmmss, or --allow-any-timestamp"
               .formatted(Instant.EPOCH.plus(micros, ChronoUnit.MICROS), unit));
     }
+    if (TimestampUnit.isCompactDate(text) && !options.allowsAnyTimestamp()) {
+      throw createError(
+          text,
+          "is probably a date without separators. Give a --timestamp-format such as yyyyMMddHHmmss, or --allow-any-timestamp");
+    }
     return micros;
   }
 
@@ -117,6 +130,12 @@ final class TimestampParser {
           text,
           "is after the year %d, so it was probably converted from a number in a wrong unit. Correct it, or give --allow-any-timestamp"
               .formatted(MAX_YEAR));
+    }
+    if (localTime.getYear() > maxUnambiguousYear && !options.allowsAnyTimestamp()) {
+      throw createError(
+          text,
+          "has a two-digit year that would be the future year %d, so its cells would hide later writes. Write four digits, or give --allow-any-timestamp"
+              .formatted(localTime.getYear()));
     }
     return ChronoUnit.MICROS.between(Instant.EPOCH, instant);
   }

@@ -135,6 +135,27 @@ class TimestampParserTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "dd/MM/yy, 22/08/99",
+    "dd/MM/uu, 01/01/70",
+    "yyMMdd, 991231",
+    "EEE d.M.yy, Sat 22.8.99"
+  })
+  void rejectsTwoDigitYearInFuture(String pattern, String text) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> createParser(null, pattern, BERLIN, null).parseMicros(text))
+        .withMessageContaining("two-digit year");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20260922, SECONDS", "202609220800, MICROSECONDS", "20260922080000123, MICROSECONDS"})
+  void rejectsCompactDateWithUnit(String text, TimestampUnit unit) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> createParser(unit, null, null, null).parseMicros(text))
+        .withMessageContaining("date without separators");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"30/02/2021 00:22", "03/20/2021 00:22", "1799222400000000"})
   void rejectsValueThatDoesNotMatchPattern(String text) {
     assertThatIllegalArgumentException()

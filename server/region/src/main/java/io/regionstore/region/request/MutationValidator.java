@@ -50,8 +50,7 @@ final class MutationValidator {
         timestampMicros = TimestampExemptions.decodeTimestamp(timestampMicros);
         mutations.setTimestampMicros(timestampMicros);
       } else if (TimestampUnit.NANOSECONDS.isProbableUnitOf(timestampMicros)) {
-        TimestampUnitCheck.checkNanoseconds(
-            timestampMicros, getFamily(schema, mutations.getFamilyId()));
+        throw TimestampUnitCheck.createNanosecondsError(timestampMicros);
       }
       Limits.checkLength("value", mutations.getValueLength(), Limits.MAX_VALUE_BYTES);
       if (timestampMicros < PackedMutations.SERVER_TIMESTAMP

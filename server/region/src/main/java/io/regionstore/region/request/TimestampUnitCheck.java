@@ -1,33 +1,24 @@
 package io.regionstore.region.request;
 
-import io.regionstore.protocol.FamilySchema;
 import io.regionstore.protocol.TimestampUnit;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
-import io.regionstore.storage.row.Retention;
 
 /**
  * A time in seconds or milliseconds is a timestamp in 1970, so an age limit expires its cell at
- * once. One in nanoseconds never expires. Without an age limit each is a valid version number, so
- * only the server can reject it.
+ * once. One in nanoseconds never expires, and hides every later write to its column.
  */
 final class TimestampUnitCheck {
   private TimestampUnitCheck() {}
 
-  /**
-   * Rejects {@code timestamp}, which is probably in nanoseconds, if {@code family} has an age
-   * limit.
-   */
-  static void checkNanoseconds(long timestamp, FamilySchema family) {
-    if (Retention.hasAgeLimit(family.getRetention())) {
-      throw new StoreException(
-          ErrorCode.INVALID_ARGUMENT,
-          "timestamp=%d %s, so the age limit of family '%s' would never expire it. To store it deliberately, upgrade the client, and use allowAnyTimestamp or --allow-any-timestamp"
-              .formatted(
-                  timestamp,
-                  TimestampUnit.NANOSECONDS.describeMismatch(timestamp, TimestampUnit.MICROSECONDS),
-                  family.getName()));
-    }
+  /** Returns the rejection of {@code timestamp}, which is probably in nanoseconds. */
+  static StoreException createNanosecondsError(long timestamp) {
+    return new StoreException(
+        ErrorCode.INVALID_ARGUMENT,
+        "timestamp=%d %s, so its cell would hide every later write. To store it deliberately, upgrade the client, and use allowAnyTimestamp or --allow-any-timestamp"
+            .formatted(
+                timestamp,
+                TimestampUnit.NANOSECONDS.describeMismatch(timestamp, TimestampUnit.MICROSECONDS)));
   }
 
   static StoreException createExpiryError(long timestamp, String familyName) {

@@ -45,14 +45,14 @@ class NanosecondTimestampTest {
     assertThat(putWithoutClientCheck(1, Long.MAX_VALUE / 1000 * 1000)).isEmpty();
   }
 
-  /** A limit in docs/limits.md: a client of 0.3.0 may number its versions in this range. */
   @Test
-  void nanosecondsWithoutAgeLimitHideLaterWrite() {
-    assertThat(putWithoutClientCheck(2, TIMESTAMP_NANOS)).isEmpty();
-
+  void rejectsNanosecondsWithoutAgeLimit() {
+    assertThat(putWithoutClientCheck(2, TIMESTAMP_NANOS))
+        .singleElement()
+        .returns(Rejection.Reason.INVALID, Rejection::getReason);
     script.await(script.table.put("row", "unlimited", "q", "later"));
 
-    assertThat(script.get("row")).contains("v");
+    assertThat(script.get("row")).contains("later");
   }
 
   @Test
