@@ -2,15 +2,20 @@ package io.regionstore.kafka;
 
 import io.regionstore.client.FamilyDefinition;
 import io.regionstore.client.RegionStoreClient;
+import io.regionstore.client.RequestRefusedException;
 import io.regionstore.runtime.StoreException;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.config.Config;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.config.ConfigValue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Checks a connector's properties against the cluster, and attaches each error to its property. */
 final class ConfigValidation {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ConfigValidation.class);
+
   private final List<ConfigValue> values;
 
   private ConfigValidation(List<ConfigValue> values) {
@@ -43,6 +48,9 @@ final class ConfigValidation {
         ColumnMapping.parseList(config)
             .forEach(column -> checkFamily(SinkConfig.COLUMNS, column.family(), families));
       }
+    } catch (RequestRefusedException unavailable) {
+      // A standalone worker validates at every start, and exits after an error.
+      LOGGER.warn("The table is not validated: {}", unavailable.getMessage());
     } catch (StoreException failure) {
       String property =
           switch (failure.getCode()) {

@@ -56,6 +56,8 @@ final class RecordMapper {
       throw new DataException(
           "the record's value is null. To skip tombstones, use the transformation Filter with the predicate RecordIsTombstone");
     }
+    var alteredNumbers = new AlteredNumbers(record);
+    keyFields.forEach(field -> alteredNumbers.checkValue(field.findValue(record).value()));
     var mutation = RowMutation.create(createKey(record));
     long timestampMicros = timestampField.extractMicros(record);
     boolean hasCell = false;
@@ -66,7 +68,8 @@ final class RecordMapper {
               column.family(),
               column.qualifier(),
               timestampMicros,
-              column.field().findValue(record));
+              column.field().findValue(record),
+              alteredNumbers);
     }
     if (columns.isEmpty()) {
       var value = new SchemaAndValue(record.valueSchema(), record.value());
@@ -81,7 +84,8 @@ final class RecordMapper {
                   defaultFamily,
                   name,
                   timestampMicros,
-                  RecordField.findChild(value, name));
+                  RecordField.findChild(value, name),
+                  alteredNumbers);
         }
       }
     }
@@ -97,10 +101,12 @@ final class RecordMapper {
       String family,
       String qualifier,
       long timestampMicros,
-      SchemaAndValue field) {
+      SchemaAndValue field,
+      AlteredNumbers alteredNumbers) {
     if (field.value() == null) {
       return false;
     }
+    alteredNumbers.checkValue(field.value());
     mutation.setCell(
         family, qualifier.getBytes(UTF_8), timestampMicros, encoder.encodeValue(field));
     return true;

@@ -3,8 +3,10 @@ package io.regionstore.kafka;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.connect.data.Field;
 import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.header.Header;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -13,15 +15,36 @@ final class RecordSizes {
   private static final long RECORD_OVERHEAD_BYTES = 768;
   private static final long OBJECT_OVERHEAD_BYTES = 48;
 
-  /** The consumed bytes, their converted form, and the mutation. */
-  private static final long COPY_COUNT = 3;
+  /** The converted form, and the mutation. */
+  private static final long COPY_COUNT = 2;
 
   private RecordSizes() {}
 
   static long estimateHeapBytes(SinkRecord record) {
-    return RECORD_OVERHEAD_BYTES
-        + estimateValueBytes(record.key())
-        + estimateValueBytes(record.value());
+    long sizeBytes =
+        RECORD_OVERHEAD_BYTES
+            + estimateValueBytes(record.key())
+            + estimateValueBytes(record.value());
+    for (Header header : record.headers()) {
+      sizeBytes += estimateValueBytes(header.key()) + estimateValueBytes(header.value());
+    }
+    return sizeBytes
+        + ConsumedRecords.findConsumedRecord(record)
+            .map(RecordSizes::countConsumedBytes)
+            .orElse(0L);
+  }
+
+  /** These stay reachable whatever a transformation has removed. */
+  private static long countConsumedBytes(ConsumerRecord<byte[], byte[]> consumed) {
+    long sizeBytes = getLength(consumed.key()) + getLength(consumed.value());
+    for (var header : consumed.headers()) {
+      sizeBytes += OBJECT_OVERHEAD_BYTES + header.key().length() + getLength(header.value());
+    }
+    return sizeBytes;
+  }
+
+  private static long getLength(byte @Nullable [] bytes) {
+    return bytes == null ? 0 : bytes.length;
   }
 
   private static long estimateValueBytes(@Nullable Object value) {

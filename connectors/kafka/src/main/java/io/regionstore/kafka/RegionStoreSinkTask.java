@@ -13,15 +13,15 @@ import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.DataException;
-import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTask;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes records asynchronously, and commits an offset only after all rows before it are
- * acknowledged. No call blocks for long: with a full buffer, the task pauses its partitions, so its
- * consumer stays in the group during an outage of any length.
+ * acknowledged, and all invalid records before it are in the dead letter topic. No call blocks for
+ * long: with a full buffer, the task pauses its partitions, so its consumer stays in the group
+ * during an outage of any length.
  */
 public final class RegionStoreSinkTask extends SinkTask {
   private static final Duration CAPACITY_TIMEOUT = Duration.ofSeconds(1);
@@ -32,7 +32,11 @@ public final class RegionStoreSinkTask extends SinkTask {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
 
   private record Session(
-      RegionStoreClient client, RecordMapper mapper, WriteBuffer buffer, long maxBufferBytes) {}
+      RegionStoreClient client,
+      RecordMapper mapper,
+      WriteBuffer buffer,
+      DeadLetters deadLetters,
+      long maxBufferBytes) {}
 
   /**
    * The partitions between {@link #close} and {@link #open}. Connect passes them to {@link
@@ -42,7 +46,7 @@ public final class RegionStoreSinkTask extends SinkTask {
   private final Set<TopicPartition> closedPartitions = new HashSet<>();
 
   private @Nullable Session session;
-  private boolean isPaused;
+  private final Set<TopicPartition> pausedPartitions = new HashSet<>();
 
   @Override
   public String version() {
@@ -56,19 +60,19 @@ public final class RegionStoreSinkTask extends SinkTask {
     var mapper = new RecordMapper(config);
     var client = RegionStoreClient.connect(config.createClientOptions());
     var buffer = new WriteBuffer(client.getTable(config.getString(SinkConfig.TABLE)));
-    session = new Session(client, mapper, buffer, config.getLong(SinkConfig.BUFFER_BYTES));
+    var deadLetters =
+        new DeadLetters(
+            context.errantRecordReporter(),
+            properties.getOrDefault(DeadLetters.TOPIC_PROPERTY, "").strip());
+    session =
+        new Session(client, mapper, buffer, deadLetters, config.getLong(SinkConfig.BUFFER_BYTES));
+    limitNextPoll();
   }
 
-  /**
-   * Connect pauses a reassigned partition again if it was paused before its revocation. The buffer
-   * may have drained in between, while {@link #put} could not resume that partition.
-   */
   @Override
   public void open(Collection<TopicPartition> partitions) {
     partitions.forEach(closedPartitions::remove);
-    if (!isPaused) {
-      context.resume(partitions.toArray(TopicPartition[]::new));
-    }
+    pausePartitions();
   }
 
   @Override
@@ -79,35 +83,35 @@ public final class RegionStoreSinkTask extends SinkTask {
       try {
         buffer.addRow(record, session.mapper.createMutation(record));
       } catch (DataException | InvalidRequestException invalid) {
-        reportInvalidRecord(record, invalid);
+        session.deadLetters.reportRecord(record, invalid);
       }
     }
     if (!records.isEmpty()) {
       buffer.startFlush();
     }
     buffer.awaitAcknowledgements(session.maxBufferBytes, CAPACITY_TIMEOUT);
-    // Not in preCommit: Connect awaits only the dead letters that were reported before that call.
-    buffer.handleFailures(this::reportInvalidRecord);
+    // Not in preCommit, where an exception does not fail the task.
+    buffer.handleFailures(session.deadLetters::reportRecord);
 
-    boolean isFull = buffer.getSizeBytes() > session.maxBufferBytes;
-    if (isFull) {
-      context.pause(context.assignment().toArray(TopicPartition[]::new));
-    } else if (isPaused) {
-      context.resume(context.assignment().toArray(TopicPartition[]::new));
+    session.deadLetters.checkResults();
+
+    if (buffer.getSizeBytes() > session.maxBufferBytes) {
+      pausePartitions();
+    } else {
+      resumePartitions();
     }
-    isPaused = isFull;
-    if (buffer.getSizeBytes() > 0) {
-      // Connect calls put after every poll, also an empty one.
-      context.timeout(POLL_TIMEOUT.toMillis());
-    }
+    limitNextPoll();
   }
 
   @Override
   public Map<TopicPartition, OffsetAndMetadata> preCommit(
       Map<TopicPartition, OffsetAndMetadata> deliveredOffsets) {
-    WriteBuffer buffer = requireNonNull(session).buffer;
+    Session session = requireNonNull(this.session);
+    WriteBuffer buffer = session.buffer;
     buffer.awaitAcknowledgements(0, COMMIT_TIMEOUT);
     Map<TopicPartition, Long> pendingOffsets = buffer.findPendingOffsets();
+    session.deadLetters.mergePendingOffsets(pendingOffsets);
+    limitNextPoll();
     var offsets = new HashMap<>(deliveredOffsets);
     offsets.keySet().removeAll(closedPartitions);
     offsets.replaceAll(
@@ -120,8 +124,12 @@ public final class RegionStoreSinkTask extends SinkTask {
 
   @Override
   public void close(Collection<TopicPartition> partitions) {
-    closedPartitions.addAll(partitions);
-    requireNonNull(session).buffer.revokePartitions(Set.copyOf(partitions));
+    Session session = requireNonNull(this.session);
+    Set<TopicPartition> revokedPartitions = Set.copyOf(partitions);
+    closedPartitions.addAll(revokedPartitions);
+    session.buffer.revokePartitions(revokedPartitions);
+    session.deadLetters.revokePartitions(revokedPartitions);
+    pausePartitions();
   }
 
   @Override
@@ -131,20 +139,33 @@ public final class RegionStoreSinkTask extends SinkTask {
     }
   }
 
-  private void reportInvalidRecord(SinkRecord record, RuntimeException cause) {
-    var error =
-        new DataException(
-            "invalid record at offset %d of %s-%d: %s"
-                .formatted(
-                    record.originalKafkaOffset(),
-                    record.originalTopic(),
-                    record.originalKafkaPartition(),
-                    cause.getMessage()),
-            cause);
-    ErrantRecordReporter reporter = context.errantRecordReporter();
-    if (reporter == null) {
-      throw error;
+  /**
+   * Pauses every partition until the next {@link #put}. Connect discards the records of a poll in
+   * which a rebalance has failed, as it does when the connector is paused or resumed during the
+   * commit of a revocation. So no poll that contains a rebalance may return records.
+   */
+  private void pausePartitions() {
+    Set<TopicPartition> assignment = context.assignment();
+    pausedPartitions.addAll(assignment);
+    context.pause(assignment.toArray(TopicPartition[]::new));
+    limitNextPoll();
+  }
+
+  /** A partition that is not assigned stays in the set, since Connect pauses it on its return. */
+  private void resumePartitions() {
+    if (!pausedPartitions.isEmpty()) {
+      TopicPartition[] partitions =
+          context.assignment().stream()
+              .filter(pausedPartitions::remove)
+              .toArray(TopicPartition[]::new);
+      if (partitions.length > 0) {
+        context.resume(partitions);
+      }
     }
-    var unused = reporter.report(record, error);
+  }
+
+  /** Connect calls {@link #put} after every poll, which otherwise lasts until the next commit. */
+  private void limitNextPoll() {
+    context.timeout(POLL_TIMEOUT.toMillis());
   }
 }

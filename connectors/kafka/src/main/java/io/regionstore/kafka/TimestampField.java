@@ -1,5 +1,6 @@
 package io.regionstore.kafka;
 
+import io.regionstore.protocol.TimestampUnit;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -67,6 +68,10 @@ final class TimestampField {
     if (microsExponent == null) {
       throw createError(
           value, "has no unit. Set %s to s, ms, us or ns".formatted(SinkConfig.TIMESTAMP_UNIT));
+    }
+    if (TimestampUnit.isCompactDate(text)) {
+      throw createError(
+          value, "is probably a date without separators. Send it in ISO 8601 with an offset");
     }
     return new BigDecimal(text).movePointRight(microsExponent);
   }

@@ -8,7 +8,6 @@ import io.regionstore.client.InvalidRequestException;
 import io.regionstore.client.RegionStoreException;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Table;
-import io.regionstore.runtime.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -123,7 +122,7 @@ final class WriteBuffer {
 
   /**
    * Passes invalid rows at the head to {@code reporter}, and resends after a retryable failure. If
-   * {@code reporter} throws, or a failure applies to every row, the row stays in the buffer.
+   * {@code reporter} throws, or a failure is not specific to its row, the row stays in the buffer.
    */
   void handleFailures(BiConsumer<SinkRecord, RuntimeException> reporter) {
     for (removeAcknowledgedRows(); hasCompletedHead(); removeAcknowledgedRows()) {
@@ -133,8 +132,7 @@ final class WriteBuffer {
         resendRowsIfDue(failure);
         return;
       }
-      if (invalid.getCode() != ErrorCode.INVALID_ARGUMENT
-          || invalid.getReason() == InvalidRequestException.Reason.UNKNOWN_FAMILY) {
+      if (!invalid.isSpecificToRow()) {
         throw new ConnectException("cannot write to the table: " + invalid.getMessage(), invalid);
       }
       reporter.accept(head.record, invalid);

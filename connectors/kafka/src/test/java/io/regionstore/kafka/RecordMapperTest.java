@@ -17,11 +17,11 @@ import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.data.Time;
 import org.apache.kafka.connect.data.Timestamp;
 import org.apache.kafka.connect.errors.DataException;
-import org.apache.kafka.connect.json.JsonConverter;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordMapperTest {
   @ParameterizedTest
@@ -59,6 +59,64 @@ class RecordMapperTest {
     assertThatThrownBy(() -> mapper.createMutation(parseRecord(json)))
         .isInstanceOf(DataException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'id':'a','v':18446744073709551615}",
+        "{'id':'a','v':-89014103211118510720}",
+        "{'id':'a','v':12345678901234567.89}",
+        "{'id':'a','v':1e999}",
+        "{'id':'a','v':1E-999}",
+        "{'id':'a','v':{'sims':[1,89014103211118510720]}}",
+        "{'id':89014103211118510720,'v':1}"
+      })
+  void rejectsNumberThatConverterHasChanged(String json) {
+    var mapper = new RecordMapper(createConfig(Map.of(SinkConfig.KEY_FIELDS, "id")));
+
+    assertThatThrownBy(() -> mapper.createMutation(parseRecord(json.replace('\'', '"'))))
+        .isInstanceOf(DataException.class)
+        .hasMessageContaining("the converter has changed the number");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'v':9223372036854775807}",
+        "{'v':31.100000000000001}",
+        "{'v':0.30000000000000004}",
+        "{'v':48.10000000000000000000}",
+        "{'v':0.0e0}",
+        "{'v':4.9E-324}",
+        "{'v':'18446744073709551615'}",
+        "{'v':1,'unstored':18446744073709551615}"
+      })
+  void acceptsRecordWhoseStoredNumbersAreUnchanged(String json) {
+    var mapper = new RecordMapper(createConfig(Map.of(SinkConfig.COLUMNS, "v")));
+
+    assertThat(mapper.createMutation(parseRecord(json.replace('\'', '"'))).getKey())
+        .asString(UTF_8)
+        .isEqualTo("van-7");
+  }
+
+  @Test
+  void rejectsDateWithoutSeparatorsAsTimestamp() {
+    assertThatThrownBy(() -> extractMicros("ms", "20270106080000"))
+        .hasMessageContaining("date without separators");
+  }
+
+  @Test
+  void countsHeadersAndRemovedFieldsInSizeOfRecord() {
+    String photo = "x".repeat(100_000);
+    SinkRecord transformed =
+        parseRecord("{\"photo\":\"" + photo + "\"}")
+            .newRecord("topic", 0, null, null, null, Map.of(), null);
+    SinkRecord withHeader = parseRecord("{}");
+    withHeader.headers().addString("photo", photo);
+
+    assertThat(RecordSizes.estimateHeapBytes(transformed)).isGreaterThan(photo.length());
+    assertThat(RecordSizes.estimateHeapBytes(withHeader)).isGreaterThan(photo.length());
   }
 
   @Test
@@ -163,11 +221,7 @@ class RecordMapperTest {
   }
 
   private static SinkRecord parseRecord(String json) {
-    try (var converter = new JsonConverter()) {
-      converter.configure(Map.of("schemas.enable", false), /* isKey= */ false);
-      Object value = converter.toConnectData("topic", json.getBytes(UTF_8)).value();
-      return new SinkRecord("topic", 0, null, "van-7", null, value, 0, 1_799_222_400_000L, null);
-    }
+    return WorkerRecords.convertJson("topic", 0, json);
   }
 
   private static SinkConfig createConfig(Map<String, String> overrides) {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.regionstore.client.OperatorClient;
 import io.regionstore.client.RegionStoreClient;
+import io.regionstore.client.ReplicationEndpoint;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.launcher.ClusterOptions;
 import io.regionstore.launcher.LocalCluster;
@@ -16,10 +18,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.metrics.PluginMetrics;
 import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTaskContext;
 import org.junit.jupiter.api.AfterAll;
@@ -44,6 +50,7 @@ class SinkTaskTest {
   private final Map<String, String> properties = Readings.createProperties(cluster, NAME);
   private Set<TopicPartition> assignedPartitions = Set.of(PARTITION);
   private boolean hasPollTimeout;
+  private ErrantRecordReporter reporter;
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws IOException {
@@ -120,22 +127,113 @@ class SinkTaskTest {
     } finally {
       cluster.start(new ClusterOptions());
     }
-    task.close(assignedPartitions);
     assignedPartitions = Set.of();
-    // The task sets a poll timeout only while its buffer has rows.
     await()
         .pollInSameThread()
         .until(
             () -> {
-              hasPollTimeout = false;
               task.put(List.of());
-              return !hasPollTimeout;
+              return getCommittableOffset(8) == 8;
             });
+    task.close(List.of(PARTITION));
+    task.put(List.of());
+    assertThat(pausedPartitions).containsExactly(PARTITION);
 
+    // Connect skips open if a wake-up interrupts the assignment.
     assignedPartitions = Set.of(PARTITION);
-    task.open(assignedPartitions);
+    task.put(List.of());
 
     assertThat(pausedPartitions).isEmpty();
+  }
+
+  /** Connect discards the records of a poll in which the commit of a revocation was woken up. */
+  @Test
+  void pausesAllPartitionsFromRebalanceUntilNextPut() {
+    var otherPartition = new TopicPartition(NAME, 1);
+    assignedPartitions = Set.of(PARTITION, otherPartition);
+    startTask();
+
+    for (Runnable callback :
+        List.<Runnable>of(
+            () -> task.close(List.of(otherPartition)), () -> task.open(List.of(otherPartition)))) {
+      hasPollTimeout = false;
+      callback.run();
+      assertThat(pausedPartitions).isEqualTo(assignedPartitions);
+      assertThat(hasPollTimeout).isTrue();
+
+      hasPollTimeout = false;
+      task.put(List.of());
+      assertThat(pausedPartitions).isEmpty();
+      assertThat(hasPollTimeout).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', 0, true", "'', 0, false", "van-1, 0.5, true", "van-1, 0.5, false"})
+  void commitsInvalidRecordOnlyAfterItsDeadLetter(
+      String vehicle, double fractionMillis, boolean isWritten) {
+    var letter = new CompletableFuture<Void>();
+    var reportCount = new AtomicInteger();
+    startTaskWithDeadLetters(
+        (record, error) -> {
+          reportCount.incrementAndGet();
+          return letter;
+        });
+
+    task.put(List.of(createRecord(PARTITION, 4, vehicle, TIME_MILLIS + fractionMillis, 1)));
+    await()
+        .pollInSameThread()
+        .until(
+            () -> {
+              task.put(List.of());
+              return reportCount.get() == 1;
+            });
+    assertThat(getCommittableOffset(5)).isEqualTo(4);
+
+    if (isWritten) {
+      letter.complete(null);
+    } else {
+      letter.completeExceptionally(new RecordTooLargeException("injected"));
+      assertTaskFails(List.of(), "offset 4 of readings-0 to topic 'dead-letters'");
+    }
+    assertThat(getCommittableOffset(5)).isEqualTo(isWritten ? 5 : 4);
+  }
+
+  /** Connect returns a successful future if the producer has rejected the letter at once. */
+  @Test
+  void failsIfDeadLetterIsNeverSent() {
+    startTaskWithDeadLetters((record, error) -> CompletableFuture.completedFuture(null));
+
+    assertThatThrownBy(() -> task.put(List.of(createRecord(PARTITION, 4, "", TIME_MILLIS, 1))))
+        .hasMessageContainingAll("did not accept a dead letter", "offset 4 of readings-0");
+  }
+
+  @Test
+  void failsWithoutCommitIfTableIsReplica() {
+    var operator = OperatorClient.fromClient(client);
+    client.getAdmin().createTable(TableDefinition.create("source").withFamily(Readings.FAMILY));
+    new ReplicationEndpoint(operator, cluster.getSeeds(), "source")
+        .createReplica(new ReplicationEndpoint(operator, cluster.getSeeds(), "replica"), 1)
+        .join();
+    properties.put(SinkConfig.TABLE, "replica");
+    startTaskWithDeadLetters(
+        (record, error) -> {
+          throw new AssertionError("a valid record was reported", error);
+        });
+
+    assertTaskFails(
+        List.of(createRecord(PARTITION, 0, "van-1", TIME_MILLIS, 1)), "read-only replica");
+
+    assertThat(getCommittableOffset(1)).isZero();
+  }
+
+  @Test
+  void validationAcceptsUnavailableCluster() {
+    properties.put(SinkConfig.SEEDS, LocalPorts.reserveAddress().toString());
+
+    assertThat(new RegionStoreSinkConnector().validate(properties).configValues())
+        .isNotEmpty()
+        .allMatch(result -> result.errorMessages().isEmpty());
   }
 
   @Test
@@ -229,6 +327,12 @@ class SinkTaskTest {
         .newRecord("renamed", 0, null, null, null, value, null);
   }
 
+  private void startTaskWithDeadLetters(ErrantRecordReporter newReporter) {
+    reporter = newReporter;
+    properties.put("errors.deadletterqueue.topic.name", "dead-letters");
+    startTask();
+  }
+
   private void startTask() {
     task.initialize(new TaskContext());
     task.start(properties);
@@ -258,6 +362,11 @@ class SinkTaskTest {
     @Override
     public void timeout(long timeoutMillis) {
       hasPollTimeout = true;
+    }
+
+    @Override
+    public ErrantRecordReporter errantRecordReporter() {
+      return reporter;
     }
 
     @Override

@@ -1,0 +1,104 @@
+package io.regionstore.kafka;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.errors.DataException;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The numbers of one record that Kafka's {@code JsonConverter} has replaced by other ones. It keeps
+ * the low 64 bits of an integer, and rounds a decimal to a double.
+ */
+final class AlteredNumbers {
+  private static final JsonFactory JSON = new JsonFactory();
+
+  /** A long and a double both hold every number of this length that has no exponent. */
+  private static final int MAX_EXACT_LENGTH = 15;
+
+  private final Map<Number, String> literalsByConvertedValue = new HashMap<>();
+
+  AlteredNumbers(SinkRecord record) {
+    ConsumedRecords.findConsumedRecord(record)
+        .ifPresent(
+            consumed -> {
+              addLiterals(consumed.key());
+              addLiterals(consumed.value());
+            });
+  }
+
+  /** Throws {@link DataException} if {@code value} is or contains an altered number. */
+  void checkValue(@Nullable Object value) {
+    if (literalsByConvertedValue.isEmpty()) {
+      return;
+    }
+    if (value instanceof Number number && literalsByConvertedValue.containsKey(number)) {
+      throw new DataException(
+          "the converter has changed the number %s to %s. Send it as a JSON string, or store the whole value with ByteArrayConverter"
+              .formatted(literalsByConvertedValue.get(number), number));
+    } else if (value instanceof Map<?, ?> map) {
+      checkValue(map.values());
+    } else if (value instanceof Collection<?> elements) {
+      elements.forEach(this::checkValue);
+    } else if (value instanceof Struct struct) {
+      struct.schema().fields().forEach(field -> checkValue(struct.getWithoutDefault(field.name())));
+    }
+  }
+
+  private void addLiterals(byte @Nullable [] bytes) {
+    if (bytes == null || !mayHaveAlteredNumber(bytes)) {
+      return;
+    }
+    try (JsonParser parser = JSON.createParser(bytes)) {
+      for (JsonToken token; (token = parser.nextToken()) != null; ) {
+        if (token == JsonToken.VALUE_NUMBER_INT
+            && parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
+          literalsByConvertedValue.put(parser.getBigIntegerValue().longValue(), parser.getText());
+        } else if (token == JsonToken.VALUE_NUMBER_FLOAT && !fitsDouble(parser.getText())) {
+          literalsByConvertedValue.put(Double.valueOf(parser.getText()), parser.getText());
+        }
+      }
+    } catch (IOException notJson) {
+      // Another converter has read these bytes.
+    }
+  }
+
+  /** Finds a long run of digits, or an exponent, so that most records are not parsed again. */
+  private static boolean mayHaveAlteredNumber(byte[] bytes) {
+    int runLength = 0;
+    for (byte character : bytes) {
+      if (runLength > 0 && (character == 'e' || character == 'E')) {
+        return true;
+      }
+      runLength = (character >= '0' && character <= '9') || character == '.' ? runLength + 1 : 0;
+      if (runLength > MAX_EXACT_LENGTH) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether {@code literal} is a double, printed with any number of digits. */
+  private static boolean fitsDouble(String literal) {
+    double converted = Double.parseDouble(literal);
+    if (Double.isInfinite(converted)) {
+      return false;
+    }
+    BigDecimal exact;
+    try {
+      exact = new BigDecimal(literal).stripTrailingZeros();
+    } catch (NumberFormatException | ArithmeticException exponentOverflow) {
+      return false;
+    }
+    return exact.compareTo(BigDecimal.valueOf(converted)) == 0
+        || exact.compareTo(new BigDecimal(converted, new MathContext(exact.precision()))) == 0;
+  }
+}
