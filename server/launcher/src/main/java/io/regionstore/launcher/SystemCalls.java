@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -17,12 +18,15 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The functions of the C library for which the JDK has no method. Thread-safe. */
-final class SystemCalls {
+public final class SystemCalls {
   /** Holds a {@code cpu_set_t} for the highest CPU number that a {@link CpuList} allows. */
   private static final int CPU_SET_BYTES = 1280;
 
   private static final int PRIO_PROCESS = 0;
   private static final int CLOCK_BOOTTIME = 7;
+  private static final long FIONREAD = 0x541B;
+  private static final long SIOCOUTQ = 0x5411;
+  private static final int POLLERR = 0x8;
   private static final Map<String, MethodHandle> FUNCTIONS_BY_NAME = new ConcurrentHashMap<>();
 
   private SystemCalls() {}
@@ -30,6 +34,10 @@ final class SystemCalls {
   /** Makes this process the leader of a new process group. A session leader is one already. */
   static void startProcessGroup() {
     callFunction("setpgid", List.of(JAVA_INT, JAVA_INT), 0, 0);
+  }
+
+  public static boolean isTerminal(int fileDescriptor) {
+    return callFunction("isatty", List.of(JAVA_INT), fileDescriptor) == 1;
   }
 
   /** Returns the kernel's id of the calling thread. Linux only, as are the following methods. */
@@ -82,6 +90,35 @@ final class SystemCalls {
           threadId,
           cpuSet.byteSize(),
           cpuSet);
+    }
+  }
+
+  /**
+   * Returns how much the kernel holds of what was written to a pipe or socket, or 0 on an error.
+   */
+  public static int countQueuedBytes(int fileDescriptor, boolean isSocket) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment count = arena.allocate(JAVA_INT);
+      callFunction(
+          "ioctl",
+          List.of(JAVA_INT, JAVA_LONG, ADDRESS),
+          fileDescriptor,
+          isSocket ? SIOCOUTQ : FIONREAD,
+          count);
+      return count.get(JAVA_INT, 0);
+    }
+  }
+
+  /**
+   * Waits up to {@code timeoutMillis} for an error of {@code fileDescriptor}. A pipe has one once
+   * its reader has gone, and a socket once its peer has discarded unread bytes.
+   */
+  public static boolean awaitError(int fileDescriptor, int timeoutMillis) {
+    try (Arena arena = Arena.ofConfined()) {
+      // A struct pollfd: the descriptor, and the requested and returned events as two shorts.
+      MemorySegment request = arena.allocateFrom(JAVA_INT, fileDescriptor, 0);
+      callFunction("poll", List.of(ADDRESS, JAVA_LONG, JAVA_INT), request, 1L, timeoutMillis);
+      return (request.get(JAVA_SHORT, 6) & POLLERR) != 0;
     }
   }
 

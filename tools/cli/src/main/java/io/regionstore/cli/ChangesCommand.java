@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -42,8 +43,14 @@ final class ChangesCommand extends ClientCommand.ForTable {
       names = "--token-file",
       paramLabel = "FILE",
       description =
-          "Resume from this file, with its key range, if it exists. Replace it after each printed batch.")
+          "Resume from this file, with its key range, if it exists. Replace it once a batch has been read from a pipe, or is durable in a file.")
   private @Nullable Path tokenFile;
+
+  @Option(
+      names = "--print-tokens",
+      description =
+          "Print the token after each batch, and never write --token-file. The consumer stores the token once it has applied the batch.")
+  private boolean printsTokens;
 
   @Option(
       names = "--follow",
@@ -69,9 +76,7 @@ final class ChangesCommand extends ClientCommand.ForTable {
         ChangeResult result = ChangeResult.fromChange(change);
         output.printResult(result, result::formatText);
       }
-      if (output.hasOutputFailed()) {
-        throw new IOException("cannot write the changes to standard output");
-      }
+      StandardWriter.checkOutput(command.commandLine().getOut());
       boolean isLastBatch = batch.isCaughtUp() && !isFollowing;
       if (isLastBatch
           || !batch.changes().isEmpty()
@@ -115,10 +120,16 @@ final class ChangesCommand extends ClientCommand.ForTable {
     }
   }
 
-  private void saveToken(ChangeToken token) {
+  /** Publishes {@code token} after the changes that precede it. */
+  private void saveToken(ChangeToken token) throws IOException {
+    if (printsTokens) {
+      output.printResult(Map.of("token", token.toString()), () -> "token\t" + token);
+      return;
+    }
     if (tokenFile == null) {
       return;
     }
+    StandardWriter.awaitDelivery(command.commandLine().getOut());
     try {
       DurableFiles.replaceFile(
           tokenFile.toAbsolutePath(), (token + "\n").getBytes(StandardCharsets.US_ASCII));

@@ -1,14 +1,16 @@
 package io.regionstore.cli;
 
+import io.regionstore.launcher.SystemCalls;
 import io.regionstore.runtime.StoreException;
-import java.io.Console;
 import java.util.Optional;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 
-/** The picocli mixin of a destructive command. It prompts only on a terminal. */
+/** The picocli mixin of a destructive command. It prompts only if standard input is a terminal. */
 final class Confirmation {
+  private static final int STANDARD_INPUT = 0;
+
   @Option(
       names = {"-y", "--yes"},
       description = "Do not ask.")
@@ -32,16 +34,17 @@ final class Confirmation {
   /**
    * Returns whether the user agrees, or nothing if there is neither {@code --yes} nor a terminal.
    */
-  @SuppressWarnings("SystemConsoleNull") // It is null without a terminal on this JDK.
   Optional<Boolean> askUser(String question) {
     if (isConfirmed) {
       return Optional.of(true);
     }
-    Console console = System.console();
-    if (console == null || !console.isTerminal()) {
+    // System.console() would also require that standard output is a terminal.
+    if (!SystemCalls.isTerminal(STANDARD_INPUT)) {
       return Optional.empty();
     }
-    String response = console.readLine("%s [y/N] ", question);
+    System.err.printf("%s [y/N] ", question);
+    System.err.flush();
+    String response = IO.readln();
     return Optional.of(response != null && response.strip().matches("(?i)y|yes"));
   }
 }

@@ -82,7 +82,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(execute(createWriter(new StandardOutput()), createWriter(System.err), arguments));
+    System.exit(
+        execute(new StandardWriter(new StandardOutput()), createWriter(System.err), arguments));
   }
 
   /** Runs one command, and returns its exit status. */
@@ -93,9 +94,13 @@ public final class Main {
       return ExitCode.USAGE;
     }
     int exitStatus = createCommandLine(arguments).setOut(output).setErr(errors).execute(arguments);
-    if (output.checkError() && exitStatus == ExitCode.OK) {
-      errors.println("error: cannot write to standard output");
-      return ExitCode.SOFTWARE;
+    try {
+      StandardWriter.checkOutput(output);
+    } catch (IOException failure) {
+      if (exitStatus == ExitCode.OK) {
+        errors.println("error: " + failure.getMessage());
+        return ExitCode.SOFTWARE;
+      }
     }
     return exitStatus;
   }

@@ -9,6 +9,7 @@ import io.regionstore.importexport.ImportOptions;
 import io.regionstore.importexport.Importer;
 import io.regionstore.importexport.Progress;
 import io.regionstore.importexport.TimestampOptions;
+import io.regionstore.launcher.SystemCalls;
 import io.regionstore.options.ParsingConverter;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
@@ -16,7 +17,7 @@ import java.io.FileInputStream;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -253,7 +254,7 @@ final class TransferCommands {
       client.getAdmin().lookUpTable(tableName); // Fails before the header is printed.
       Iterable<Row> rows =
           client.getTable(tableName).scan(range.createScan().withSelection(selection));
-      PrintWriter output = command.commandLine().getOut();
+      Writer output = StandardWriter.getThrowingWriter(command.commandLine().getOut());
       String rate;
       try (Progress progress = createProgress(command, () -> Double.NaN)) {
         rate =
@@ -262,7 +263,7 @@ final class TransferCommands {
                     ? Exporter.writeCsv(rows, output, progress)
                     : Exporter.writeJsonLines(rows, output, progress));
       }
-      if (!output.checkError()) {
+      if (!command.commandLine().getOut().checkError()) {
         command.commandLine().getErr().println("Exported %s.".formatted(rate));
       }
     }
@@ -276,12 +277,6 @@ final class TransferCommands {
    * {@link System#console} describes only standard input and output, which these commands redirect.
    */
   static boolean isStandardErrorTerminal() {
-    try {
-      return Files.readSymbolicLink(Path.of("/proc/self/fd/2"))
-          .toString()
-          .matches("/dev/(pts/|tty).*");
-    } catch (IOException notLinux) {
-      return false;
-    }
+    return SystemCalls.isTerminal(/* fileDescriptor= */ 2);
   }
 }
