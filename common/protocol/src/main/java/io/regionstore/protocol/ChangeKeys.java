@@ -23,6 +23,11 @@ public final class ChangeKeys {
     return ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(0, position));
   }
 
+  public static ByteString createKey(long position, byte[] rowKey) {
+    return UnsafeByteOperations.unsafeWrap(
+        ByteBuffer.allocate(Long.BYTES + rowKey.length).putLong(position).put(rowKey).array());
+  }
+
   /** Returns the lowest key above that of a change. */
   public static ByteString createKeyAfter(long position, byte[] rowKey) {
     return UnsafeByteOperations.unsafeWrap(

@@ -2,6 +2,7 @@ package io.regionstore.protocol;
 
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Iterates over {@link PackedMutations} without allocating. Offsets index {@link #getArray}. */
@@ -80,6 +81,11 @@ public final class MutationCursor {
   /** Returns the length of the current mutation's encoding. */
   public int getLength() {
     return reader.getPosition() - offset;
+  }
+
+  /** The current mutation must have the type {@link MutationType#RETENTION_VERSION}. */
+  public int getRetentionVersion() {
+    return ByteBuffer.wrap(reader.getArray()).getInt(offset + 1);
   }
 
   public int getFamilyId() {

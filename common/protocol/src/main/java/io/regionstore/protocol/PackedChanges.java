@@ -54,6 +54,11 @@ public final class PackedChanges {
     output.writeLong(position);
   }
 
+  /** Returns the offset at which the current change ends, or 0 before the first. */
+  public int getEndOffset() {
+    return reader.getPosition();
+  }
+
   /** Moves to the next change, or returns false. */
   public boolean advance() {
     if (!reader.hasRemaining()) {

@@ -78,10 +78,13 @@ public final class Replicas {
             .anyMatch(segment -> segment.getMinRetentionVersion() < schema.getRetiredRulesCount());
   }
 
-  /** Returns 0 for a segment that has never been synchronized. */
-  public static long computeLagMicros(ReplicaSegment segment, long nowMicros) {
-    long timeMicros = segment.getSynchronizedTimeMicros();
-    return timeMicros == 0 ? 0 : Math.max(0, nowMicros - timeMicros);
+  /**
+   * Returns whether {@code progress} needs a retention version or a family that the replica's
+   * {@code schema} has yet to adopt.
+   */
+  public static boolean isAheadOfSchema(SchemaProgress progress, TableSchema schema) {
+    return progress.getRetentionVersion() > schema.getRetiredRulesCount()
+        || progress.getFamilyId() > schema.getLastFamilyId();
   }
 
   /** Returns a cursor that copies every row of {@code range}. */

@@ -151,8 +151,8 @@ final class ActiveMaster {
             store,
             clock::estimateTimeMicros,
             new BackupJobRun.Services(backupAdmin, snapshotAdmin, tableAdmin, monitor));
-    replications = new ReplicationMonitor(store, monitor, tableAdmin, clock::estimateTimeMicros);
-    replicationAdmin = new ReplicationAdmin(store, tableAdmin, replications);
+    replications = new ReplicationMonitor(store, monitor, tableAdmin, clock);
+    replicationAdmin = new ReplicationAdmin(tableAdmin, replications);
     statusReporter = new StatusReporter(store, monitor);
     regionLister = new RegionLister(store, metadataRegion, monitor);
     statusCollector =

@@ -20,6 +20,8 @@ final class Channel {
   /** The bytes of the first packet that have passed a {@link Bottleneck}. */
   private int transmittedByteCount;
 
+  private long transferNanos;
+
   Channel(Simulation simulation, Address source, Address destination, boolean isReplyChannel) {
     this.isReplyChannel = isReplyChannel;
     this.simulation = simulation;
@@ -35,6 +37,11 @@ final class Channel {
     }
   }
 
+  /** Returns the total time that packets have spent in a {@link Bottleneck}. */
+  long getTransferNanos() {
+    return transferNanos;
+  }
+
   private void deliverFirstPacket() {
     if (simulation.getNetwork().isBlocked(source, destination, isReplyChannel)) {
       simulation.getNetwork().addHealListener(this::deliverFirstPacket);
@@ -45,9 +52,9 @@ final class Channel {
         Math.min(packets.element().byteCount() - transmittedByteCount, Bottleneck.SEGMENT_BYTES);
     if (bottleneck != null && segmentBytes > 0) {
       transmittedByteCount += segmentBytes;
-      simulation.scheduleNanos(
-          bottleneck.transmitBytes(segmentBytes, simulation.getNowNanos()),
-          this::deliverFirstPacket);
+      long segmentNanos = bottleneck.transmitBytes(segmentBytes, simulation.getNowNanos());
+      transferNanos += segmentNanos;
+      simulation.scheduleNanos(segmentNanos, this::deliverFirstPacket);
       return;
     }
     transmittedByteCount = 0;

@@ -19,6 +19,7 @@ import io.regionstore.runtime.StoreException;
 import io.regionstore.simulation.NetworkRule.Message;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -122,7 +123,9 @@ final class Connection {
     private final CallOptions options;
     private final long timeoutNanos;
     private final long callNanos = simulation.getNowNanos();
-    private final EventLoop.ScheduledTask timer;
+    private final long initialTransferNanos = replies.getTransferNanos();
+    private EventLoop.ScheduledTask timer;
+    private Duration extension = Duration.ZERO;
     private boolean isRequestInFlight;
     private boolean isDelayedByRule;
 
@@ -164,6 +167,19 @@ final class Connection {
     }
 
     private void expire(Duration timeout) {
+      // As in the real transport, the time within responses extends the timeout.
+      Duration credit =
+          Collections.min(
+              List.of(
+                  options.maxExtension(),
+                  Duration.ofNanos(replies.getTransferNanos() - initialTransferNanos)));
+      if (credit.compareTo(extension) > 0) {
+        timer =
+            simulation.schedule(
+                credit.minus(extension), () -> client.deliverTask(() -> expire(timeout)));
+        extension = credit;
+        return;
+      }
       boolean replacesConnection = isRequestInFlight && !isClosed;
       if (replacesConnection) {
         isClosed = true;

@@ -144,7 +144,7 @@ final class ReplicationCommands {
   static final class Promote extends ClientCommand.ForTable {
     @Option(
         names = "--allow-incomplete",
-        description = "Promote it although its first copy has not ended.")
+        description = "Promote it during a copy, although it may lack rows of any age.")
     private boolean allowsIncomplete;
 
     @Override

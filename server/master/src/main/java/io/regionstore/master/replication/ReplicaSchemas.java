@@ -3,7 +3,6 @@ package io.regionstore.master.replication;
 import static io.regionstore.runtime.StoreException.checkArgument;
 
 import io.regionstore.client.ClientOptions;
-import io.regionstore.master.backup.RestoreRules;
 import io.regionstore.master.table.SchemaRules;
 import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.ReplicaSource;
@@ -68,32 +67,8 @@ final class ReplicaSchemas {
             .setName(requested.getName())
             .setVersion(1)
             .setReplicaSource(source);
-    adoptSourceSchema(schema, requested);
+    SchemaAdoption.adoptWholeSchema(schema, requested);
     return schema.build();
-  }
-
-  /**
-   * With the source's family ids and retired rules, its logged mutations have the same effect in
-   * the replica. Until now, the replica may have erased cells under an age limit that the source
-   * has relaxed.
-   */
-  static void adoptSourceSchema(TableSchema.Builder schema, TableSchema source) {
-    RestoreRules.checkSchema(source.toBuilder().clearPendingSchemaChange().build());
-    checkArgument(source.getChangeRetentionMicros() != 0, "the source has no change stream");
-    boolean needsCopy = SchemaRules.relaxesAgeLimit(schema.build(), source);
-    schema
-        .clearFamilies()
-        .addAllFamilies(source.getFamiliesList())
-        .setLastFamilyId(source.getLastFamilyId())
-        .clearRetiredRules()
-        .addAllRetiredRules(source.getRetiredRulesList())
-        .setMaxRegionSizeBytes(source.getMaxRegionSizeBytes())
-        .setSeriesPrefixLength(source.getSeriesPrefixLength())
-        .setHasMillisecondTimestamps(source.getHasMillisecondTimestamps())
-        .getReplicaSourceBuilder()
-        .setSchemaVersion(source.getVersion())
-        .setCopyGeneration(schema.getReplicaSource().getCopyGeneration() + (needsCopy ? 1 : 0));
-    SchemaRules.setChangeRetention(schema, source.getChangeRetentionMicros());
   }
 
   private static void checkEndpoint(

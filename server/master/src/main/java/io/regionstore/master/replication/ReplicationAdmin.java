@@ -3,7 +3,6 @@ package io.regionstore.master.replication;
 import static io.regionstore.runtime.StoreException.checkArgument;
 
 import io.regionstore.master.store.MetadataState;
-import io.regionstore.master.store.MetadataStore;
 import io.regionstore.master.table.SchemaRules;
 import io.regionstore.master.table.TableAdmin;
 import io.regionstore.protocol.AddReplicaRequest;
@@ -19,12 +18,10 @@ import java.util.function.LongPredicate;
 
 /** Starts and ends replications, on the source's side and on the target's. */
 public final class ReplicationAdmin {
-  private final MetadataStore store;
   private final TableAdmin tableAdmin;
   private final ReplicationMonitor monitor;
 
-  public ReplicationAdmin(MetadataStore store, TableAdmin tableAdmin, ReplicationMonitor monitor) {
-    this.store = store;
+  public ReplicationAdmin(TableAdmin tableAdmin, ReplicationMonitor monitor) {
     this.tableAdmin = tableAdmin;
     this.monitor = monitor;
   }
@@ -92,7 +89,12 @@ public final class ReplicationAdmin {
                     .thenCompose(
                         _ ->
                             tableAdmin.updateSchema(
-                                tableName, schema -> makeWritable(schema, stopped.getTableId()))))
+                                tableName,
+                                schema ->
+                                    makeWritable(
+                                        schema,
+                                        stopped.getTableId(),
+                                        request.getAllowsIncomplete()))))
         .thenApply(monitor::describeReplica);
   }
 
@@ -102,15 +104,13 @@ public final class ReplicationAdmin {
           schema.hasReplicaSource(),
           "table '%s' is no replica: run this command on the target cluster"
               .formatted(schema.getName()));
-      checkArgument(
-          allowsIncomplete || findCompletePosition(schema.getTableId()) > 0,
-          "the first copy of table '%s' has not ended, so it lacks rows of any age: wait, or pass --allow-incomplete"
-              .formatted(schema.getName()));
+      var _ = requireCompletePosition(schema, allowsIncomplete);
       schema.getReplicaSourceBuilder().setIsStopped(true);
     }
   }
 
-  private void makeWritable(TableSchema.Builder schema, long expectedTableId) {
+  private void makeWritable(
+      TableSchema.Builder schema, long expectedTableId, boolean allowsIncomplete) {
     if (schema.getTableId() != expectedTableId) {
       throw MetadataState.createDroppedTableError(expectedTableId);
     }
@@ -118,12 +118,17 @@ public final class ReplicationAdmin {
       schema
           .setPromotedSource(
               schema.getReplicaSource().toBuilder()
-                  .setCompletePosition(findCompletePosition(expectedTableId)))
+                  .setCompletePosition(requireCompletePosition(schema, allowsIncomplete)))
           .clearReplicaSource();
     }
   }
 
-  private long findCompletePosition(long tableId) {
-    return ReplicationMonitor.findCompletePosition(store.getState().getTableRegions(tableId));
+  private long requireCompletePosition(TableSchema.Builder schema, boolean allowsIncomplete) {
+    long position = monitor.findCompletePosition(schema.getTableId(), schema.getReplicaSource());
+    checkArgument(
+        allowsIncomplete || position > 0,
+        "the copy of table '%s' has not ended, so it may lack rows of any age: wait, or pass --allow-incomplete"
+            .formatted(schema.getName()));
+    return position;
   }
 }

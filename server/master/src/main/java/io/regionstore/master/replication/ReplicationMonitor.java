@@ -3,6 +3,7 @@ package io.regionstore.master.replication;
 import static io.regionstore.runtime.StoreException.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.regionstore.master.clock.ClusterClock;
 import io.regionstore.master.membership.ServerMonitor;
 import io.regionstore.master.membership.ServerSession;
 import io.regionstore.master.store.MetadataState;
@@ -12,6 +13,7 @@ import io.regionstore.master.table.TableAdmin;
 import io.regionstore.master.term.MasterTerm;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.ReplicaClock;
 import io.regionstore.protocol.ReplicaReport;
 import io.regionstore.protocol.ReplicaReportRequest;
 import io.regionstore.protocol.ReplicaReports;
@@ -38,7 +40,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -64,7 +65,7 @@ public final class ReplicationMonitor {
   private final MetadataState state;
   private final ServerMonitor servers;
   private final TableAdmin tableAdmin;
-  private final LongSupplier clusterTimeMicros;
+  private final ClusterClock clock;
 
   // All by replication id. Both sides of a replication can be in this cluster.
   private final Map<Long, Observation> ownReplicas = new HashMap<>();
@@ -77,16 +78,13 @@ public final class ReplicationMonitor {
   private final Map<Long, String> exchangeErrors = new HashMap<>();
 
   public ReplicationMonitor(
-      MetadataStore store,
-      ServerMonitor servers,
-      TableAdmin tableAdmin,
-      LongSupplier clusterTimeMicros) {
+      MetadataStore store, ServerMonitor servers, TableAdmin tableAdmin, ClusterClock clock) {
     this.term = store.getTerm();
     this.store = store;
     this.state = store.getState();
     this.servers = servers;
     this.tableAdmin = tableAdmin;
-    this.clusterTimeMicros = clusterTimeMicros;
+    this.clock = clock;
   }
 
   public void start(SourceClients clients) {
@@ -189,8 +187,20 @@ public final class ReplicationMonitor {
         .build();
   }
 
-  static long findCompletePosition(Collection<RegionRecord> records) {
-    return streamSegments(records).mapToLong(ReplicaSegment::getCompletePosition).min().orElse(0);
+  long findCompletePosition(long tableId, ReplicaSource source) {
+    List<ReplicaSegment> segments = listSegments(tableId);
+    return segments.isEmpty()
+        ? 0
+        : readClock().summarizeSegments(segments, source).getCompletePosition();
+  }
+
+  private List<ReplicaSegment> listSegments(long tableId) {
+    return streamSegments(state.getTableRegions(tableId)).toList();
+  }
+
+  private ReplicaClock readClock() {
+    return new ReplicaClock(
+        clock.estimateTimeMicros(), clock.isAvailable() ? clock.getUptimeMicros() : 0);
   }
 
   private ReplicationStatus describeTarget(TableSchema schema, ReplicaTarget target) {
@@ -284,11 +294,10 @@ public final class ReplicationMonitor {
     if (report.getRegionCount() >= records.size()) {
       return report;
     }
-    long nowMicros = clusterTimeMicros.getAsLong();
     return report.toBuilder()
         .setLagMicros(
             streamSegments(records)
-                .mapToLong(segment -> Replicas.computeLagMicros(segment, nowMicros))
+                .mapToLong(readClock()::computeLagMicros)
                 .reduce(report.getLagMicros(), Math::max))
         .build();
   }
@@ -311,7 +320,8 @@ public final class ReplicationMonitor {
             .setState(copyingCount > 0 ? State.COPYING : State.FOLLOWING)
             .setRegionCount(records.size())
             .setCopyingRegionCount((int) copyingCount)
-            .setCompletePosition(findCompletePosition(records));
+            .setCompletePosition(
+                findCompletePosition(schema.getTableId(), schema.getReplicaSource()));
     if (status.getCompletePosition() > 0) {
       status.setLagMicros(reports.stream().mapToLong(ReplicaReport::getLagMicros).max().orElse(0));
     }
@@ -387,7 +397,8 @@ public final class ReplicationMonitor {
                 replica.getName(),
                 schema -> {
                   if (isOutdated.test(schema.build())) {
-                    ReplicaSchemas.adoptSourceSchema(schema, source);
+                    SchemaAdoption.adoptReachedSchema(
+                        schema, source, listSegments(schema.getTableId()));
                   }
                 })
             .thenAccept(_ -> {});

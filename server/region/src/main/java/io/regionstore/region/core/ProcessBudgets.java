@@ -5,6 +5,13 @@ import io.regionstore.storage.LargeRowMemory;
 
 /** The memory budgets that all shards of one process share, across their incarnations. */
 public final class ProcessBudgets {
+  /** A replica holds each page about three times while it applies it. */
+  private static final long REPLICA_PAGE_BUDGET_BYTES = 48 << 20;
+
+  public final WeightedSemaphore replicaPages =
+      new WeightedSemaphore("pages of replicas", REPLICA_PAGE_BUDGET_BYTES);
+  public final WeightedSemaphore largeReplicaPages =
+      new WeightedSemaphore("large pages of replicas", REPLICA_PAGE_BUDGET_BYTES);
   final WeightedSemaphore replayBuffers =
       new WeightedSemaphore("replay buffers", ReplayBudget.PROCESS_BUFFER_BYTES);
   final WeightedSemaphore largeReplayEntries =

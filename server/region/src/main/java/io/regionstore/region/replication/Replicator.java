@@ -3,8 +3,8 @@ package io.regionstore.region.replication;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.regionstore.client.OperatorClient;
 import io.regionstore.metadata.RecordTransitions;
+import io.regionstore.protocol.ReplicaClock;
 import io.regionstore.protocol.ReplicaReport;
 import io.regionstore.protocol.ReplicaReports;
 import io.regionstore.protocol.ReplicaSegment;
@@ -19,7 +19,6 @@ import io.regionstore.region.request.ReplicaAccess;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,12 +26,10 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,9 +49,6 @@ public final class Replicator {
 
   private static final Duration CHECKPOINT_BATCH_DELAY = Duration.ofMillis(10);
 
-  /** Bounds the large pages in memory. */
-  private static final int MAX_BACKLOG_PAGE_COUNT = 32;
-
   private final HostContext host;
   private final EventLoop loop;
   private final CommitQueue commitQueue;
@@ -63,10 +57,9 @@ public final class Replicator {
   private final Map<Region, RegionReplica> replicasByRegion = new LinkedHashMap<>();
   private final Set<Long> replicaTableIds = new TreeSet<>();
   private final Set<Region> checkpointRegions = new LinkedHashSet<>();
-  private final Queue<Runnable> backlogWaiters = new ArrayDeque<>();
+  private final Map<Long, PageWindow> windowsByReplicationId = new HashMap<>();
   private CompletableFuture<Void> lastCheckpoint = Futures.completedVoid();
   private long lastPeriodicCheckpointNanos;
-  private int backlogPageCount;
   private boolean isChecking;
 
   public Replicator(
@@ -106,30 +99,13 @@ public final class Replicator {
     return completedFuture(summarizeReplicas());
   }
 
-  OperatorClient getClient(ReplicaSource source) {
-    return clients.getClient(source);
+  SourceClients getClients() {
+    return clients;
   }
 
-  <T> CompletableFuture<T> runWithBacklogPermit(Supplier<CompletableFuture<T>> task) {
-    var permit = new CompletableFuture<Void>();
-    backlogWaiters.add(() -> permit.complete(null));
-    CompletableFuture<T> result =
-        permit
-            .thenCompose(_ -> task.get())
-            .whenComplete(
-                (_, _) -> {
-                  backlogPageCount--;
-                  loop.execute(this::grantBacklogPermits);
-                });
-    grantBacklogPermits();
-    return result;
-  }
-
-  private void grantBacklogPermits() {
-    while (backlogPageCount < MAX_BACKLOG_PAGE_COUNT && !backlogWaiters.isEmpty()) {
-      backlogPageCount++;
-      backlogWaiters.remove().run();
-    }
+  PageWindow getWindow(ReplicaSource source) {
+    return windowsByReplicationId.computeIfAbsent(
+        source.getReplicationId(), _ -> new PageWindow(loop));
   }
 
   /** Checkpoints run in turn, so an earlier one never replaces a later one. */
@@ -208,6 +184,7 @@ public final class Replicator {
       }
     }
     clients.retainClients(replicationIds);
+    windowsByReplicationId.keySet().retainAll(replicationIds);
     long intervalNanos =
         Math.max(
             MIN_CHECKPOINT_INTERVAL.toNanos(),
@@ -256,7 +233,7 @@ public final class Replicator {
 
   private ReplicaReports summarizeReplicas() {
     var reportsByTableId = new TreeMap<Long, ReplicaReport.Builder>();
-    long nowMicros = host.cluster().getClusterTimeMicros();
+    ReplicaClock clock = ReplicaAccess.readClock(host);
     for (RegionReplica replica : replicasByRegion.values()) {
       ReplicaReport.Builder report =
           reportsByTableId.computeIfAbsent(
@@ -264,9 +241,7 @@ public final class Replicator {
       report.setRegionCount(report.getRegionCount() + 1);
       for (SegmentFollower follower : replica.followers()) {
         report.setLagMicros(
-            Math.max(
-                report.getLagMicros(),
-                Replicas.computeLagMicros(follower.getSegment(), nowMicros)));
+            Math.max(report.getLagMicros(), clock.computeLagMicros(follower.getSegment())));
         if (!follower.getError().isEmpty()) {
           report.setError(follower.getError());
         }

@@ -9,9 +9,11 @@ import io.regionstore.protocol.ChangeKeys;
 import io.regionstore.protocol.ChangeResult;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.PackedChanges;
+import io.regionstore.protocol.ReplicaClock;
 import io.regionstore.protocol.ReplicaSegment;
-import io.regionstore.protocol.ReplicaSource;
 import io.regionstore.protocol.Replicas;
+import io.regionstore.protocol.SchemaProgress;
+import io.regionstore.protocol.TableSchema;
 import io.regionstore.region.core.HostContext;
 import io.regionstore.region.request.ReplicaAccess;
 import io.regionstore.runtime.EventLoop;
@@ -29,7 +31,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Recovery relies on the {@link ReplicaSegment} in the region's record to describe a range that
  * has applied its changes in order. So a division of the range, and the start of a new copy, are
- * committed before any further page is applied.
+ * committed before any further page is read.
+ *
+ * <p>The segment claims only what a {@link HeadCertificate} proves, and waits at a {@link
+ * SchemaBarrier} for the other segments.
  */
 final class SegmentFollower {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
@@ -40,6 +45,7 @@ final class SegmentFollower {
   private final Replicator replicator;
   private final RegionReplica region;
   private final ReplicaAccess replica;
+  private final SegmentReader reader;
 
   /** Changes only between pages, so it is always a valid checkpoint once the log is durable. */
   private ReplicaSegment segment;
@@ -47,8 +53,12 @@ final class SegmentFollower {
   /** Present while the follower is caught up, and waits for its next poll. */
   private EventLoop.@Nullable ScheduledTask nextPoll;
 
+  /** The oldest certificate whose head the segment has yet to reach. */
+  private Optional<HeadCertificate> pendingCertificate = Optional.empty();
+
   private long sourceRegionId;
   private boolean needsCommit;
+  private boolean hasFailed;
   private String error = "";
 
   SegmentFollower(
@@ -62,6 +72,7 @@ final class SegmentFollower {
     this.replicator = replicator;
     this.region = region;
     this.replica = region.access();
+    this.reader = new SegmentReader(host, replicator, replica);
     this.segment = segment;
     this.needsCommit = needsCommit;
   }
@@ -70,7 +81,7 @@ final class SegmentFollower {
     return segment;
   }
 
-  /** Returns the cause of the last failure, or nothing if a page has been applied since. */
+  /** Returns the cause of a repeated failure, or nothing if a page has been applied since. */
   String getError() {
     return error;
   }
@@ -125,9 +136,7 @@ final class SegmentFollower {
   private void schedulePage(boolean hasBacklog) {
     if (hasBacklog) {
       loop.execute(
-          () ->
-              handlePageOutcome(
-                  replicator.runWithBacklogPermit(() -> processPage(/* isSmall= */ false))));
+          () -> handlePageOutcome(Futures.invoke(() -> processPage(/* isSmall= */ false))));
       return;
     }
     absorbNeighbour();
@@ -162,6 +171,7 @@ final class SegmentFollower {
           && canJoin(segment, other.segment)) {
         other.nextPoll.cancel();
         followers.remove(index);
+        pendingCertificate = Optional.empty();
         segment =
             index < ownIndex
                 ? joinSegments(other.segment, segment)
@@ -175,6 +185,7 @@ final class SegmentFollower {
     return !first.getCursor().hasCopyKey()
         && !second.getCursor().hasCopyKey()
         && first.getCopyGeneration() == second.getCopyGeneration()
+        && first.getSchemaProgress().equals(second.getSchemaProgress())
         && first.getCursor().getNextChangeKey().equals(second.getCursor().getNextChangeKey());
   }
 
@@ -187,71 +198,114 @@ final class SegmentFollower {
         .setCompletePosition(Math.min(lower.getCompletePosition(), upper.getCompletePosition()))
         .setSynchronizedTimeMicros(
             Math.min(lower.getSynchronizedTimeMicros(), upper.getSynchronizedTimeMicros()))
+        .setSynchronizedUptimeMicros(
+            Math.min(lower.getSynchronizedUptimeMicros(), upper.getSynchronizedUptimeMicros()))
         .build();
   }
 
   /** Completes with whether the next page should follow at once. */
   private CompletableFuture<Boolean> processPage(boolean isSmall) {
-    ReplicaSource source = replica.requireSchema().getReplicaSource();
-    if (segment.getCopyGeneration() != source.getCopyGeneration()) {
-      restartCopy(source.getCopyGeneration());
+    TableSchema schema = replica.requireSchema();
+    int copyGeneration = schema.getReplicaSource().getCopyGeneration();
+    if (segment.getCopyGeneration() != copyGeneration) {
+      restartCopy(copyGeneration);
       return completedFuture(true);
     }
-    long requestTimeMicros = host.cluster().getClusterTimeMicros();
-    return replicator
-        .getClient(source)
-        .readSourcePage(source, segment.getCursor(), isSmall)
-        .thenCompose(
-            page -> {
-              if (page.result().getIsExpired()) {
-                restartCopy(source.getCopyGeneration());
-                return completedFuture(true);
-              }
-              page.findRemainder().ifPresent(this::divideSegment);
-              return awaitCommit()
-                  .thenCompose(_ -> awaitSchema(page.schema().getVersion()))
-                  .thenCompose(_ -> applyPage(page, requestTimeMicros));
+    if (Replicas.isAheadOfSchema(segment.getSchemaProgress(), schema)) {
+      return Futures.sleep(loop, POLL_INTERVAL).thenApply(_ -> true);
+    }
+    return awaitCommit()
+        .thenCompose(_ -> reader.readPage(segment.getCursor(), isSmall, this::handlePage));
+  }
+
+  /** It discards a page that would have to wait, because the page's memory is shared. */
+  private CompletableFuture<Boolean> handlePage(ChangeStreamPage page, ReplicaClock requestTime) {
+    if (page.result().getIsExpired()) {
+      restartCopy(segment.getCopyGeneration());
+      return completedFuture(true);
+    }
+    Optional<ChangeCursor> remainder = page.findRemainder();
+    if (remainder.isPresent()) {
+      divideSegment(remainder.get());
+      return completedFuture(true);
+    }
+    TableSchema schema = replica.requireSchema();
+    Optional<SchemaBarrier> barrier = SchemaBarrier.findInPage(page, schema);
+    ChangeStreamPage applied = barrier.map(SchemaBarrier::prefix).orElse(page);
+    ChangeResult result = applied.result();
+    // After a promotion, assigned timestamps must exceed those that the source has assigned.
+    host.timestamps()
+        .advanceTo(
+            schema.getTableId(),
+            Math.max(ChangeKeys.getWatermark(result.getCursor()), result.getHeadPosition()));
+    return PageApplier.applyPage(replica, applied)
+        .thenApply(
+            _ -> {
+              recordPage(applied, barrier, requestTime, schema);
+              return barrier.isPresent() || page.hasBacklog();
             });
   }
 
-  private CompletableFuture<Boolean> applyPage(ChangeStreamPage page, long requestTimeMicros) {
-    long tableId = replica.requireSchema().getTableId();
+  private void recordPage(
+      ChangeStreamPage page,
+      Optional<SchemaBarrier> barrier,
+      ReplicaClock requestTime,
+      TableSchema schema) {
     ChangeResult result = page.result();
-    long position = ChangeKeys.getWatermark(result.getCursor());
-    // After a promotion, assigned timestamps must exceed those that the source has assigned.
-    host.timestamps().advanceTo(tableId, Math.max(position, result.getHeadPosition()));
-    return PageApplier.applyPage(replica, page)
-        .thenApply(
-            _ -> {
-              ReplicaSegment.Builder next =
-                  segment.toBuilder()
-                      .setCursor(result.getCursor())
-                      .setLocalPosition(host.timestamps().getLastTimestampMicros(tableId));
-              if (result.getIsCaughtUp()) {
-                next.setMinRetentionVersion(page.schema().getMessage().getRetiredRulesCount());
+    ReplicaSegment.Builder next =
+        segment.toBuilder()
+            .setCursor(result.getCursor())
+            .setLocalPosition(host.timestamps().getLastTimestampMicros(schema.getTableId()));
+    Optional<HeadCertificate> certificate = HeadCertificate.findInPage(page, requestTime);
+    certificate
+        .filter(newest -> newest.isReachedBy(next))
+        .or(() -> pendingCertificate.filter(oldest -> oldest.isReachedBy(next)))
+        .ifPresent(reached -> recordCertificate(next, reached, schema));
+    pendingCertificate =
+        pendingCertificate
+            .filter(oldest -> !oldest.isReachedBy(next))
+            .or(() -> certificate.filter(newest -> !newest.isReachedBy(next)));
+    barrier.ifPresent(reached -> advanceSchemaProgress(next, reached.requirement()));
+    if (barrier.filter(SchemaBarrier::precedesCopy).isPresent()
+        || (result.hasOriginProgress() && result.getOriginProgress().getCompletePosition() == 0)) {
+      next.clearCompletePosition();
+    }
+    // The master waits for these, to adopt a schema or to report the end of a copy.
+    int adoptedVersion = schema.getReplicaSource().getSchemaVersion();
+    if ((page.schema().getVersion() > adoptedVersion
+            && !next.getSchemaProgress().equals(segment.getSchemaProgress()))
+        || (segment.getCursor().hasCopyKey() && !next.getCursor().hasCopyKey())
+        || (segment.getCompletePosition() == 0) != (next.getCompletePosition() == 0)) {
+      replicator.requestCheckpoint(region);
+    }
+    segment = next.build();
+    sourceRegionId = result.getRegionId();
+    hasFailed = false;
+    error = "";
+  }
+
+  private static void recordCertificate(
+      ReplicaSegment.Builder next, HeadCertificate certificate, TableSchema schema) {
+    advanceSchemaProgress(next, certificate.schema());
+    certificate
+        .origin()
+        .ifPresent(
+            origin -> {
+              next.setMinRetentionVersion(origin.getMinRetentionVersion());
+              if (certificate.schema().getSchemaVersion()
+                  <= schema.getReplicaSource().getSchemaVersion()) {
+                certificate.recordCompleteness(next, origin);
               }
-              if (!result.getCursor().hasCopyKey()) {
-                next.setCompletePosition(
-                    Math.max(1, Math.max(segment.getCompletePosition(), position)));
-                if (result.getIsCaughtUp() || position < result.getHeadPosition()) {
-                  long backlogMicros = Math.max(0, result.getHeadPosition() - position);
-                  next.setSynchronizedTimeMicros(
-                      result.getIsCaughtUp()
-                          ? requestTimeMicros
-                          : Math.max(
-                              segment.getSynchronizedTimeMicros(),
-                              requestTimeMicros - backlogMicros));
-                }
-                if (segment.getCursor().hasCopyKey()) {
-                  replicator.requestCheckpoint(
-                      region); // The master then reports the end of the copy.
-                }
-              }
-              segment = next.build();
-              sourceRegionId = result.getRegionId();
-              error = "";
-              return page.hasBacklog();
             });
+  }
+
+  private static void advanceSchemaProgress(ReplicaSegment.Builder next, SchemaProgress reached) {
+    SchemaProgress.Builder progress = next.getSchemaProgressBuilder();
+    progress
+        .setSchemaVersion(Math.max(progress.getSchemaVersion(), reached.getSchemaVersion()))
+        .setRetentionVersion(
+            Math.max(progress.getRetentionVersion(), reached.getRetentionVersion()))
+        .setFamilyId(Math.max(progress.getFamilyId(), reached.getFamilyId()));
   }
 
   private void divideSegment(ChangeCursor remainder) {
@@ -276,6 +330,7 @@ final class SegmentFollower {
             .setCursor(Replicas.createCopyCursor(KeyRange.of(segment.getCursor())))
             .setCopyGeneration(copyGeneration)
             .build();
+    pendingCertificate = Optional.empty();
     needsCommit = true;
   }
 
@@ -294,16 +349,13 @@ final class SegmentFollower {
             });
   }
 
-  /** The master adopts the source's schema within about a second. */
-  private CompletableFuture<Void> awaitSchema(int sourceVersion) {
-    return replica.requireSchema().getReplicaSource().getSchemaVersion() >= sourceVersion
-        ? Futures.completedVoid()
-        : Futures.sleep(loop, POLL_INTERVAL).thenCompose(_ -> awaitSchema(sourceVersion));
-  }
-
   private void handleFailure(Throwable failure) {
     if (replica.isFollowing()) {
-      error = Objects.toString(Futures.unwrap(failure).getMessage(), failure.toString());
+      // A single timeout can mean a slow link.
+      if (hasFailed) {
+        error = Objects.toString(Futures.unwrap(failure).getMessage(), failure.toString());
+      }
+      hasFailed = true;
       loop.schedule(RETRY_DELAY, this::startFollowing);
     }
   }

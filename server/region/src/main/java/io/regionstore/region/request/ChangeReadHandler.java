@@ -15,6 +15,7 @@ import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.ReadChangesRequest;
 import io.regionstore.protocol.ReadChangesResponse;
 import io.regionstore.protocol.Rejection;
+import io.regionstore.protocol.Replicas;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
 import io.regionstore.protocol.SlowRequest;
@@ -205,11 +206,20 @@ public final class ChangeReadHandler {
           result
               .setRegionId(region.getId())
               .setHeadPosition(watermark)
+              .setIsHeadComplete(isHeadVisible)
               .getCursorBuilder()
               .mergeFrom(cursor)
               .setEndKey(range.end());
       if (!range.contains(next.getCopyKey())) {
         next.clearCopyKey();
+      }
+      if (schema.hasReplicaSource()) {
+        // The watermark has passed the changes of a committed checkpoint.
+        result.setOriginProgress(
+            ReplicaAccess.readClock(host)
+                .summarizeSegments(
+                    Replicas.narrowSegments(Replicas.listSegments(region.getRecord()), range),
+                    schema.getReplicaSource()));
       }
       if (query.getMode() == ChangeQuery.Mode.SEEK_OLDEST) {
         long position =
@@ -271,6 +281,9 @@ public final class ChangeReadHandler {
                   .setEndKey(cursor.getEndKey())
                   .setAllowsLongPage(true)
                   .build(),
+              // A correction of the clocks reveals cells without a change that a replica could
+              // read.
+              host.cluster().getClusterTimes().erasureMicros(),
               context);
       if (page.hasRejection()) {
         return page.getRejection();

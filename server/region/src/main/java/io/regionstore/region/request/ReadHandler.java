@@ -175,6 +175,11 @@ public final class ReadHandler {
   }
 
   ScanResponse readPage(ScanRequest request, ReadContext context) {
+    return readPage(request, host.cluster().getClusterTimeMicros(), context);
+  }
+
+  /** Applies age limits at {@code timeMicros}, which is not before the erasure time. */
+  ScanResponse readPage(ScanRequest request, long timeMicros, ReadContext context) {
     RequestRouter.Routes routes =
         router.getReadRoutes(request.getTableId(), request.getSchemaVersion());
     boolean isReverse = request.getIsReverse();
@@ -191,11 +196,7 @@ public final class ReadHandler {
     ScanResponse page =
         region
             .getStore()
-            .scanPage(
-                restrictPageSize(request),
-                routes.getSchema(),
-                host.cluster().getClusterTimeMicros(),
-                context);
+            .scanPage(restrictPageSize(request), routes.getSchema(), timeMicros, context);
     if (region.getRangeLocks().rejectsPage(request, page)) {
       return ScanResponse.newBuilder().setRejection(Rejections.RANGE_LOCKED).build();
     }

@@ -11,6 +11,7 @@ import io.regionstore.protocol.DeleteRangeRequest;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.ReadChangesRequest;
 import io.regionstore.protocol.Rejection;
+import io.regionstore.protocol.ReplicaClock;
 import io.regionstore.protocol.Replicas;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.ScanRequest;
@@ -59,6 +60,11 @@ public final class ReplicaAccess {
     this.host = host;
     this.handlers = handlers;
     this.region = region;
+  }
+
+  public static ReplicaClock readClock(HostContext host) {
+    return new ReplicaClock(
+        host.cluster().getClusterTimeMicros(), host.cluster().getUptimeMicros());
   }
 
   /** Once false, it stays false. */

@@ -10,43 +10,24 @@ import io.regionstore.client.Retention;
 import io.regionstore.client.Row;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
-import io.regionstore.client.Selection;
 import io.regionstore.client.TableChange;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
-import io.regionstore.faulttest.simulation.SimulatedCluster;
-import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.Limits;
-import io.regionstore.protocol.PromoteReplicaRequest;
-import io.regionstore.protocol.ReplicationMethods;
 import io.regionstore.protocol.ReplicationStatus;
 import io.regionstore.protocol.ReplicationStatus.State;
 import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code ReplicationWorkload} covers splits, merges, moves and faults. */
-class ReplicationTest {
-  private static final Duration SETTLING_TIME = Duration.ofSeconds(3);
-
-  private final ScriptedCluster source =
-      new ScriptedCluster(1, ScriptedCluster.defineTable(), Map.of());
-  private final Simulation simulation = source.simulation;
-  private final ScriptedCluster target =
-      new ScriptedCluster(new SimulatedCluster(simulation, "remote-", Map.of(), 3));
-  private final ReplicationEndpoint sourceEndpoint =
-      source.cluster.createEndpoint("operator", TABLE);
-  private final ReplicationEndpoint targetEndpoint =
-      target.cluster.createEndpoint("operator", TABLE);
-
+class ReplicationTest extends ReplicationScenario {
   @Test
   void copiesExistingRowsAndFollowsEachKindOfChange() {
     IntStream.range(100, 400).forEach(index -> source.put("key-" + index, "old"));
@@ -138,7 +119,9 @@ class ReplicationTest {
     assertThat(target.readVersions("a")).containsExactly("kept");
   }
 
-  /** In each round, the replica adopts new limits and compacts before it has the earlier writes. */
+  /**
+   * In each round, the replica learns of new limits and compacts before it has the earlier writes.
+   */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void convergesUnderRandomVersionLimits(long seed) {
@@ -398,7 +381,7 @@ class ReplicationTest {
         .sum();
   }
 
-  /** The replica adopts {@code newRule} and compacts before it receives {@code earlierWrite}. */
+  /** The replica learns of {@code newRule} and compacts before it receives {@code earlierWrite}. */
   private void compactReplicaBehindRuleChange(RowMutation earlierWrite, Retention newRule) {
     createReplica();
     assertEqualTables();
@@ -406,23 +389,10 @@ class ReplicationTest {
     source.await(source.table.mutate(earlierWrite));
     alterSource(new TableChange.SetRetention(FAMILY, newRule));
     simulation.runFor(Duration.ofSeconds(20));
-    assertThat(target.await(target.admin.describeTable(TABLE)))
-        .isEqualTo(source.await(source.admin.describeTable(TABLE)));
+    assertThat(getStatus(targetEndpoint).getLagMicros()).isGreaterThan(19_000_000);
     target.await(target.admin.compactTable(TABLE));
     partition.remove();
     simulation.runFor(Duration.ofSeconds(30));
-  }
-
-  /** Drops the messages from the source's owner of {@code key} to the target cluster. */
-  private NetworkRule dropMessagesFromOwner(String key) {
-    String ownerHost = source.findOwner(key).getAddress().host();
-    return simulation
-        .getNetwork()
-        .dropMessages(
-            source
-                .cluster
-                .matchMessagesWith(target.cluster)
-                .and(message -> message.source().host().equals(ownerHost)));
   }
 
   private void mutateRandomVersions(Random random) {
@@ -436,45 +406,5 @@ class ReplicationTest {
                       FAMILY, new byte[] {'q'}, timestampMicros, timestampMicros + 1)
                   : mutation.setCell(FAMILY, "q", timestampMicros, "value-" + random.nextInt())));
     }
-  }
-
-  private long createReplica() {
-    return source.await(sourceEndpoint.createReplica(targetEndpoint, 1));
-  }
-
-  private void alterSource(TableChange change) {
-    source.await(source.admin.alterTable(TABLE, List.of(change)));
-  }
-
-  private static CompletableFuture<ReplicationStatus> promoteTable(ReplicationEndpoint endpoint) {
-    return endpoint
-        .client()
-        .callMaster(
-            ReplicationMethods.PROMOTE_REPLICA,
-            PromoteReplicaRequest.newBuilder().setTableName(TABLE).build(),
-            true);
-  }
-
-  private ReplicationStatus getStatus(ReplicationEndpoint endpoint) {
-    return source
-        .await(
-            endpoint
-                .client()
-                .callMaster(
-                    ReplicationMethods.LIST_REPLICATIONS, Empty.getDefaultInstance(), false))
-        .getReplications(0);
-  }
-
-  private void assertEqualTables() {
-    simulation.runFor(SETTLING_TIME);
-    assertThat(describeRows(target)).isNotEmpty().isEqualTo(describeRows(source));
-  }
-
-  private static List<String> describeRows(ScriptedCluster script) {
-    return script
-        .await(script.table.scanToList(Scan.ALL.withSelection(Selection.NEWEST.withAllVersions())))
-        .stream()
-        .flatMap(row -> row.getCells().stream().map(cell -> row.getKeyAsString() + " " + cell))
-        .toList();
   }
 }

@@ -1,0 +1,165 @@
+package io.regionstore.master.replication;
+
+import static io.regionstore.runtime.StoreException.checkArgument;
+
+import io.regionstore.master.backup.RestoreRules;
+import io.regionstore.master.table.SchemaRules;
+import io.regionstore.protocol.FamilySchema;
+import io.regionstore.protocol.ReplicaSegment;
+import io.regionstore.protocol.RetentionRule;
+import io.regionstore.protocol.SchemaProgress;
+import io.regionstore.protocol.TableSchema;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Gives a replica the schema of its source, as far as its rows have come. With the source's family
+ * ids and retired rules, the source's logged mutations have the same effect in the replica.
+ *
+ * <p>A change of a rule, and the drop of a family, wait until every segment has applied the writes
+ * that preceded them. Otherwise a row would lose cells before it has those that replace them.
+ */
+final class SchemaAdoption {
+  private SchemaAdoption() {}
+
+  /** For a replica without rows. */
+  static void adoptWholeSchema(TableSchema.Builder schema, TableSchema source) {
+    adoptSettings(schema, source);
+    schema
+        .addAllFamilies(source.getFamiliesList())
+        .setLastFamilyId(source.getLastFamilyId())
+        .addAllRetiredRules(source.getRetiredRulesList())
+        .getReplicaSourceBuilder()
+        .setSchemaVersion(source.getVersion());
+  }
+
+  /** {@code segments} are the committed ones of the whole replica. */
+  static void adoptReachedSchema(
+      TableSchema.Builder schema, TableSchema source, List<ReplicaSegment> segments) {
+    adoptSettings(schema, source);
+    SchemaProgress progress = findSlowestProgress(segments);
+    int ownVersion = schema.getRetiredRulesCount();
+    // The replica may have erased cells that the source keeps, so it copies every row again.
+    int relaxedVersion = findLastRelaxedVersion(source, ownVersion);
+    int retentionVersion =
+        Math.min(
+            source.getRetiredRulesCount(),
+            Math.max(relaxedVersion, progress.getRetentionVersion()));
+
+    var familiesById = new TreeMap<Integer, FamilySchema>();
+    if (progress.getSchemaVersion() < source.getVersion()) {
+      schema.getFamiliesList().forEach(family -> familiesById.put(family.getFamilyId(), family));
+    }
+    int lastFamilyId = source.getLastFamilyId();
+    for (FamilySchema family : source.getFamiliesList()) {
+      if (family.getFamilyId() > schema.getLastFamilyId()
+          && family.getFamilyId() > progress.getFamilyId()
+          && familiesById.values().stream().anyMatch(own -> hasSameName(own, family))) {
+        lastFamilyId = family.getFamilyId() - 1;
+        break; // Its name belongs to a family whose drop some segment has yet to reach.
+      }
+      familiesById.values().removeIf(own -> hasSameName(own, family));
+      familiesById.put(family.getFamilyId(), family);
+    }
+    List<FamilySchema> families =
+        applyRules(familiesById.values(), source, ownVersion, retentionVersion);
+    schema
+        .clearFamilies()
+        .addAllFamilies(families)
+        .setLastFamilyId(Math.max(schema.getLastFamilyId(), lastFamilyId))
+        .clearRetiredRules()
+        .addAllRetiredRules(source.getRetiredRulesList().subList(0, retentionVersion));
+    if (relaxedVersion > ownVersion) {
+      schema
+          .getReplicaSourceBuilder()
+          .setCopyGeneration(schema.getReplicaSource().getCopyGeneration() + 1);
+    }
+    if (retentionVersion == source.getRetiredRulesCount()
+        && families.equals(source.getFamiliesList())) {
+      schema.getReplicaSourceBuilder().setSchemaVersion(source.getVersion());
+    }
+  }
+
+  private static void adoptSettings(TableSchema.Builder schema, TableSchema source) {
+    RestoreRules.checkSchema(source.toBuilder().clearPendingSchemaChange().build());
+    checkArgument(source.getChangeRetentionMicros() != 0, "the source has no change stream");
+    schema
+        .setMaxRegionSizeBytes(source.getMaxRegionSizeBytes())
+        .setSeriesPrefixLength(source.getSeriesPrefixLength())
+        .setHasMillisecondTimestamps(source.getHasMillisecondTimestamps());
+    SchemaRules.setChangeRetention(schema, source.getChangeRetentionMicros());
+  }
+
+  /**
+   * A segment in a later retention version has passed the additions of all earlier ones, although
+   * it may have seen no write to those families.
+   */
+  private static SchemaProgress findSlowestProgress(List<ReplicaSegment> segments) {
+    List<SchemaProgress> all = segments.stream().map(ReplicaSegment::getSchemaProgress).toList();
+    return all.stream()
+        .min(
+            Comparator.comparingInt(SchemaProgress::getRetentionVersion)
+                .thenComparingInt(SchemaProgress::getFamilyId))
+        .orElseThrow()
+        .toBuilder()
+        .setSchemaVersion(
+            all.stream().mapToInt(SchemaProgress::getSchemaVersion).min().orElseThrow())
+        .build();
+  }
+
+  /**
+   * Returns the last retention version that began by relaxing an age limit, or {@code ownVersion}.
+   */
+  private static int findLastRelaxedVersion(TableSchema source, int ownVersion) {
+    var laterFamiliesById = new HashMap<Integer, FamilySchema>();
+    source.getFamiliesList().forEach(family -> laterFamiliesById.put(family.getFamilyId(), family));
+    for (int version = source.getRetiredRulesCount(); version > ownVersion; version--) {
+      TableSchema earlier = source.getRetiredRules(version - 1).getRules();
+      if (SchemaRules.relaxesAgeLimit(
+          earlier, TableSchema.newBuilder().addAllFamilies(laterFamiliesById.values()))) {
+        return version;
+      }
+      earlier
+          .getFamiliesList()
+          .forEach(family -> laterFamiliesById.replace(family.getFamilyId(), family));
+    }
+    return ownVersion;
+  }
+
+  /** Returns {@code families} with the rules that they had in {@code retentionVersion}. */
+  private static List<FamilySchema> applyRules(
+      Iterable<FamilySchema> families, TableSchema source, int ownVersion, int retentionVersion) {
+    Map<Integer, RetentionRule> rulesByFamilyId = new HashMap<>();
+    source
+        .getFamiliesList()
+        .forEach(family -> rulesByFamilyId.put(family.getFamilyId(), family.getRetention()));
+    for (int version = source.getRetiredRulesCount() - 1; version >= ownVersion; version--) {
+      for (FamilySchema retired : source.getRetiredRules(version).getRules().getFamiliesList()) {
+        if (version >= retentionVersion) {
+          rulesByFamilyId.put(retired.getFamilyId(), retired.getRetention());
+        } else {
+          // The source has forgotten the last rule of a dropped family, so no cell of it expires.
+          rulesByFamilyId.putIfAbsent(retired.getFamilyId(), RetentionRule.getDefaultInstance());
+        }
+      }
+    }
+    var result = new ArrayList<FamilySchema>();
+    for (FamilySchema family : families) {
+      RetentionRule rule =
+          rulesByFamilyId.getOrDefault(family.getFamilyId(), family.getRetention());
+      result.add(
+          rule.equals(family.getRetention())
+              ? family
+              : family.toBuilder().setRetention(rule).build());
+    }
+    return result;
+  }
+
+  private static boolean hasSameName(FamilySchema first, FamilySchema second) {
+    return first.getName().equals(second.getName());
+  }
+}
