@@ -20,7 +20,7 @@ Only the last was built. The others were rejected by reading the code, not by me
 - **The commit follows the range delete's.** It locks the rows' range, flushes the region if a memtable has a row there, and adds the references in one CAS.
   Without the flush, an earlier delete in the memtable would mask the loaded row. The store file is written before the lock.
 - **A region records key ranges, not file ids.** A file id proves nothing after a compaction, and a merge can join a loaded region with one that is not.
-  The files of one load have adjacent ranges, which become one entry. A region keeps 64 entries, and rejects requests that are older than a discarded one.
+  The files of one load have adjacent ranges, which become one entry. [What a region remembers of them](../bugs/repeated-load-applies-twice.md) changed after 0.4.0.
 - **The load id is random by default.** An id from the content alone would silently skip an import that deliberately follows a delete.
   With `--load-id`, the id also covers a checksum of the rows, so a reused id cannot skip other rows.
 - **The first request carries the whole file,** and its server validates the rows of other regions too. Only then do the other regions get their parts, so an invalid file changes nothing.
@@ -74,5 +74,4 @@ A separate test made 97,000 comparisons with a model under kills, splits, merges
 
 - Writes to a file's key range pause for a flush and a commit. The effect on the latency of the fleet workload was not measured.
 - `TimeWindows` follows the time of the load, not of the cells. 100 days that are loaded at once form one window, which is rewritten as its cells expire, and those rewrites enlarge incremental backups.
-- The builder does not remove replaced cells, so all records of one key must fit 32 MiB.
 - Files for different regions could be in flight together. That would shorten a load into a table with split keys, and reduce the idle cluster's share.

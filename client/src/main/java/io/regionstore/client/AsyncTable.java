@@ -53,18 +53,21 @@ public interface AsyncTable {
   }
 
   /**
-   * Adds the rows of {@code file} without the log, atomically in each region. They follow every
-   * write that was acknowledged before the call. Cells without a timestamp get the time at which
-   * their region receives the file.
+   * Adds the rows of {@code file} without the log, as one write in each region. Cells without a
+   * timestamp get one from their region, as those of a put do.
    *
-   * <p>Loading a file again skips the keys that it has been applied to, as long as their region has
-   * had fewer than 64 other loads since. So repeat the call after an {@link
-   * OutcomeUnknownException}.
+   * <p>Loading a file again never applies it twice, so repeat the call after an {@link
+   * OutcomeUnknownException}. A region skips the keys of at least its last 64 loads. If it can no
+   * longer tell, the call fails with an {@link InvalidRequestException}.
    *
    * <p>A file with an invalid row, and a table with a change stream or a replica, cause an {@link
    * InvalidRequestException}, and nothing changes.
    */
   CompletableFuture<Void> load(LoadFile file);
+
+  /** As {@link #load}, and returns the key ranges that an earlier call had loaded. */
+  @InternalApi
+  CompletableFuture<List<KeyRange>> loadAndListSkipped(LoadFile file);
 
   /**
    * Deletes the rows in [startKey, endKey), at a cost per region and not per row. An empty key is

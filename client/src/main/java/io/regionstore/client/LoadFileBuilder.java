@@ -15,6 +15,8 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -31,12 +33,13 @@ public final class LoadFileBuilder {
   private static final int TARGET_FILE_BYTES = 16 << 20;
 
   private final long loadId;
+  private final long creationTimeMicros;
   private final List<String> families;
   private final Consumer<LoadFile> fileConsumer;
   private final ByteWriter rows = new ByteWriter(0);
 
   /** The cells of {@link #lastKey}, which are not in {@link #rows} yet. */
-  private final ByteWriter cells = new ByteWriter(0);
+  private final LoadRowBuffer cells;
 
   private byte[] lastKey = {};
 
@@ -51,14 +54,41 @@ public final class LoadFileBuilder {
    */
   @InternalApi
   public LoadFileBuilder(long loadId, List<String> families, Consumer<LoadFile> fileConsumer) {
+    this(
+        loadId,
+        /* creationTimeMicros= */ 0,
+        families,
+        /* maxVersionsByFamilyId= */ Map.of(),
+        fileConsumer);
+  }
+
+  /**
+   * Builders with one {@code loadId} must also have one {@code creationTimeMicros}. A row that is
+   * too large loses the versions beyond {@code maxVersionsByFamilyId}.
+   */
+  @InternalApi
+  public LoadFileBuilder(
+      long loadId,
+      long creationTimeMicros,
+      List<String> families,
+      Map<Integer, Integer> maxVersionsByFamilyId,
+      Consumer<LoadFile> fileConsumer) {
     this.loadId = loadId;
+    this.creationTimeMicros = creationTimeMicros;
+    this.cells = new LoadRowBuffer(maxVersionsByFamilyId);
+
     this.families = new ArrayList<>(families);
     this.fileConsumer = fileConsumer;
   }
 
   /** Starts a new load, which passes each complete file to {@code fileConsumer}. */
   public static LoadFileBuilder create(Consumer<LoadFile> fileConsumer) {
-    return new LoadFileBuilder(new SecureRandom().nextLong(), List.of(), fileConsumer);
+    return new LoadFileBuilder(
+        new SecureRandom().nextLong(),
+        TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()),
+        List.of(),
+        Map.of(),
+        fileConsumer);
   }
 
   /**
@@ -100,10 +130,10 @@ public final class LoadFileBuilder {
     if (length == 0) {
       throw createRowError(key, "has no cell");
     }
-    if ((order == 0 ? cells.getLength() : 0) + length > Limits.MAX_MUTATION_BYTES) {
-      throw createRowError(
-          key, "exceeds the limit of %d bytes in a load".formatted(Limits.MAX_MUTATION_BYTES));
+    if (length > Limits.MAX_MUTATION_BYTES) {
+      throw createSizeError(key);
     }
+
     if (order > 0) {
       endRow();
       if (rows.getLength() >= TARGET_FILE_BYTES) {
@@ -114,7 +144,9 @@ public final class LoadFileBuilder {
       }
       lastKey = key;
     }
-    cells.writeBytes(packedCells, 0, length);
+    if (!cells.tryAddCells(packedCells, length)) {
+      throw createSizeError(key);
+    }
   }
 
   /** Passes on the last file, if there is any row. */
@@ -127,10 +159,12 @@ public final class LoadFileBuilder {
   }
 
   private void endRow() {
-    if (cells.getLength() > 0) {
+    if (!cells.tryFitLimit()) {
+      throw createSizeError(lastKey);
+    }
+    if (!cells.isEmpty()) {
       rows.writeField(lastKey);
-      rows.writeField(cells.getArray(), 0, cells.getLength());
-      cells.truncate(0);
+      cells.moveTo(rows);
     }
   }
 
@@ -139,7 +173,8 @@ public final class LoadFileBuilder {
     KeyRange range = KeyRange.copyOf(startKey, endKey);
     fileConsumer.accept(
         new LoadFile(
-            LoadFileContent.encode(loadId, range, families, rows.getArray(), 0, rows.getLength())));
+            LoadFileContent.encode(loadId, range, families, rows.getArray(), 0, rows.getLength()),
+            creationTimeMicros));
     rows.truncate(0);
     startKey = endKey;
   }
@@ -151,6 +186,11 @@ public final class LoadFileBuilder {
       families.add(family);
     }
     return families.indexOf(family) + 1;
+  }
+
+  private static InvalidRequestException createSizeError(byte[] key) {
+    return createRowError(
+        key, "exceeds the limit of %d bytes in a load".formatted(Limits.MAX_MUTATION_BYTES));
   }
 
   private static InvalidRequestException createRowError(byte[] key, String problem) {

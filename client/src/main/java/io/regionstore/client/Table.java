@@ -2,6 +2,7 @@ package io.regionstore.client;
 
 import io.regionstore.client.internal.core.BlockingCaller;
 import io.regionstore.client.internal.scan.ScanIterator;
+import io.regionstore.protocol.KeyRange;
 import java.util.List;
 import java.util.Optional;
 import java.util.Spliterator;
@@ -50,6 +51,11 @@ public final class Table {
 
   public void load(LoadFile file) {
     caller.awaitWrite(() -> table.load(file));
+  }
+
+  @InternalApi
+  public List<KeyRange> loadAndListSkipped(LoadFile file) {
+    return caller.awaitWrite(() -> table.loadAndListSkipped(file));
   }
 
   public void deleteRange(byte[] startKey, byte[] endKey) {

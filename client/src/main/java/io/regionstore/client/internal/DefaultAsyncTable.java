@@ -153,7 +153,13 @@ final class DefaultAsyncTable implements AsyncTable {
   public CompletableFuture<Void> load(LoadFile file) {
     return submitOperation(
         file.getContent().getBytes().length,
-        scope -> FileLoad.start(router, file.getContent(), scope));
+        scope -> FileLoad.start(router, file, scope).thenAccept(skippedRanges -> {}));
+  }
+
+  @Override
+  public CompletableFuture<List<KeyRange>> loadAndListSkipped(LoadFile file) {
+    return submitOperation(
+        file.getContent().getBytes().length, scope -> FileLoad.start(router, file, scope));
   }
 
   @Override

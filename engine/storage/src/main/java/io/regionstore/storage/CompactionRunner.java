@@ -9,6 +9,7 @@ import io.regionstore.protocol.JobOutput;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Settings;
+import io.regionstore.runtime.Throttle;
 import io.regionstore.storage.cache.BlockLoader;
 import io.regionstore.storage.file.FileExtent;
 import io.regionstore.storage.file.FileHistory;
@@ -172,14 +173,18 @@ final class CompactionRunner {
         });
   }
 
-  /** A load has the pace and the output format of a compaction, and only its input differs. */
+  /** A load has the output format of a compaction. */
   CompletableFuture<List<FileReference>> writeSortedRows(
-      ByteWriter rows, TableSchema schema, long regionBytes, StorageTimes times) {
+      ByteWriter rows,
+      TableSchema schema,
+      long regionBytes,
+      StorageTimes times,
+      Throttle throttle) {
     MergeJob.Resources resources =
         jobResources.withOutput(
             jobResources.fileAccess(),
-            compactionPacer.getThrottle(),
-            compactionPacer::awaitStepPermit,
+            throttle,
+            throttle.isUnlimited() ? Futures::completedVoid : compactionPacer::awaitStepPermit,
             /* cachesOutput= */ false,
             selectBlockBytes(schema),
             rows.getLength(),

@@ -19,6 +19,7 @@ import io.regionstore.storage.read.RowReader;
 import io.regionstore.storage.read.SourceCursor;
 import io.regionstore.storage.read.SourceQuery;
 import io.regionstore.storage.read.SourceSet;
+import io.regionstore.storage.read.StoredValues;
 import io.regionstore.storage.row.DeduplicationKeys;
 import io.regionstore.storage.row.RowSizeLimit;
 import io.regionstore.storage.row.Slice;
@@ -124,6 +125,13 @@ final class LsmRegionStore implements RegionStore {
         times,
         maxProtectedTimestampMicros,
         (RequestContext) context);
+  }
+
+  @Override
+  public long measureStoredRowBytes(byte[] key, ReadContext context) {
+    StoredValues row = StoredValues.forRow();
+    sources.emitRow(key, row, (RequestContext) context);
+    return row.getSizeBytes();
   }
 
   @Override

@@ -204,8 +204,12 @@ public final class LsmStorageEngine implements StorageEngine {
 
   @Override
   public CompletableFuture<List<FileReference>> writeSortedRows(
-      ByteWriter rows, TableSchema schema, long regionBytes, StorageTimes times) {
-    return compactionRunner.writeSortedRows(rows, schema, regionBytes, times);
+      ByteWriter rows,
+      TableSchema schema,
+      long regionBytes,
+      StorageTimes times,
+      Throttle throttle) {
+    return compactionRunner.writeSortedRows(rows, schema, regionBytes, times, throttle);
   }
 
   @Override

@@ -81,9 +81,10 @@ public interface StorageEngine {
    *
    * @param rows a key field and a delta field for each row, by strictly ascending key
    * @param regionBytes the size of their region so far
+   * @param throttle if it is unlimited, the job does not pause for the log either
    */
   CompletableFuture<List<FileReference>> writeSortedRows(
-      ByteWriter rows, TableSchema schema, long regionBytes, StorageTimes times);
+      ByteWriter rows, TableSchema schema, long regionBytes, StorageTimes times, Throttle throttle);
 
   /**
    * Returns the most useful compaction of {@code files}, if any is due. It does no I/O.

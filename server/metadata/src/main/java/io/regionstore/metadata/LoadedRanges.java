@@ -1,28 +1,63 @@
 package io.regionstore.metadata;
 
+import com.google.protobuf.ByteString;
+import io.regionstore.protocol.DiscardedLoads;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.LoadedRange;
 import io.regionstore.protocol.RegionRecord;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
-/** Computations on a region's list of loaded ranges. See journal/decisions/bulk-load.md. */
+/**
+ * Computations on a region's list of loaded ranges. A region remembers the ranges of its latest
+ * loads, only the ids of earlier ones, and only a bound on the creation times of the rest. See
+ * journal/decisions/bulk-load.md.
+ */
 public final class LoadedRanges {
-  /** Bounds the region record. The adjacent files of one load count as one range. */
-  public static final int MAX_RANGE_COUNT = 64;
+  /** The loads whose ranges a region keeps, however long their keys are. */
+  public static final int MIN_LOAD_COUNT = 64;
+
+  public static final int MAX_LOAD_COUNT = 256;
+
+  /** Bounds the ranges of more than {@link #MIN_LOAD_COUNT} loads. */
+  private static final int MAX_RANGE_BYTES = 128 << 10;
+
+  static final int MAX_DISCARDED_ID_COUNT = 8_192;
+
+  /** The load id of an element with {@link DiscardedLoads}. */
+  private static final long SUMMARY_LOAD_ID = Long.MIN_VALUE;
+
+  private static final Comparator<LoadedRange> START_ORDER =
+      Comparator.comparing(LoadedRange::getStartKey, KeyRange.KEY_ORDER);
 
   private LoadedRanges() {}
 
   /** Returns the lowest range of the load {@code loadId} that overlaps {@code range}. */
-  public static Optional<KeyRange> findFirstOverlap(
+  public static Optional<LoadedRange> findFirstOverlap(
       RegionRecord record, long loadId, KeyRange range) {
     return record.getLoadedRangesList().stream()
-        .filter(loaded -> loaded.getLoadId() == loadId)
-        .map(KeyRange::of)
-        .filter(range::overlaps)
-        .min(Comparator.comparing(KeyRange::start, KeyRange.KEY_ORDER));
+        .filter(loaded -> loaded.getLoadId() == loadId && !loaded.hasDiscardedLoads())
+        .filter(loaded -> range.overlaps(KeyRange.of(loaded)))
+        .min(START_ORDER);
+  }
+
+  /** Returns whether the load of {@code requested} may have had a discarded range in its keys. */
+  public static boolean mayBeDiscarded(RegionRecord record, LoadedRange requested) {
+    return record.getLoadedRangesList().stream()
+        .filter(LoadedRange::hasDiscardedLoads)
+        .filter(summary -> KeyRange.of(summary).overlaps(KeyRange.of(requested)))
+        .map(LoadedRange::getDiscardedLoads)
+        .anyMatch(
+            discarded ->
+                discarded.getLoadIdsList().contains(requested.getLoadId())
+                    || (discarded.hasMaxUnlistedTimeMicros()
+                        && requested.getCreationTimeMicros()
+                            <= discarded.getMaxUnlistedTimeMicros()));
   }
 
   /** Returns whether {@code lower} and {@code upper} are adjacent ranges of one load. */
@@ -32,30 +67,124 @@ public final class LoadedRanges {
         && lower.getEndKey().equals(upper.getStartKey());
   }
 
-  /** Joins {@code added} with its adjacent ranges, and discards the oldest beyond the limit. */
   static void addRange(RegionRecord.Builder record, LoadedRange added) {
-    LoadedRange.Builder joined = added.toBuilder();
-    var ranges = new ArrayList<LoadedRange>();
-    for (LoadedRange range : record.getLoadedRangesList()) {
-      if (isContinuedBy(range, added)) {
-        joined.setStartKey(range.getStartKey());
-      } else if (isContinuedBy(added, range)) {
-        joined.setEndKey(range.getEndKey());
-      } else {
-        ranges.add(range);
+    var ranges = new ArrayList<>(record.getLoadedRangesList());
+    ranges.sort(Comparator.comparingLong(LoadedRange::getOperationTimeNanos));
+    ranges.add(added);
+    setBoundedRanges(record, ranges);
+  }
+
+  /** Restores the bounds after a merge has concatenated two lists. */
+  static void joinRanges(RegionRecord.Builder record) {
+    setBoundedRanges(
+        record,
+        record.getLoadedRangesList().stream()
+            .sorted(Comparator.comparingLong(LoadedRange::getOperationTimeNanos))
+            .toList());
+  }
+
+  /**
+   * Keeps only their order: no request reaches another table, whose cluster may have another
+   * uptime.
+   */
+  static void resetOperationTimes(RegionRecord.Builder record) {
+    record.clearDiscardedLoadTimeNanos();
+    var ranges = new ArrayList<>(record.getLoadedRangesBuilderList());
+    ranges.sort(Comparator.comparingLong(LoadedRange.Builder::getOperationTimeNanos));
+    for (int index = 0; index < ranges.size(); index++) {
+      ranges.get(index).setOperationTimeNanos(index);
+    }
+  }
+
+  /**
+   * Joins the adjacent ones of {@code ranges}, which are oldest first, and discards whole loads.
+   */
+  private static void setBoundedRanges(RegionRecord.Builder record, List<LoadedRange> ranges) {
+    var discarded = new ArrayList<LoadedRange>();
+    var rangesByLoadId =
+        new LinkedHashMap<Long, List<LoadedRange>>(16, 0.75f, /* accessOrder= */ true);
+    for (LoadedRange range : ranges) {
+      (range.hasDiscardedLoads()
+              ? discarded
+              : rangesByLoadId.computeIfAbsent(range.getLoadId(), _ -> new ArrayList<>()))
+          .add(range);
+    }
+    var kept = new ArrayList<LoadedRange>();
+    int loadCount = 0;
+    long rangeBytes = 0;
+    for (List<LoadedRange> loadRanges : rangesByLoadId.sequencedValues().reversed()) {
+      List<LoadedRange> joined = joinAdjacent(loadRanges);
+      loadCount++;
+      rangeBytes += joined.stream().mapToLong(LoadedRange::getSerializedSize).sum();
+      boolean isKept =
+          loadCount <= MIN_LOAD_COUNT
+              || (loadCount <= MAX_LOAD_COUNT && rangeBytes <= MAX_RANGE_BYTES);
+      (isKept ? kept : discarded).addAll(joined);
+    }
+    record.clearLoadedRanges().addAllLoadedRanges(kept.reversed());
+    if (!discarded.isEmpty()) {
+      record.addLoadedRanges(summarizeLoads(discarded));
+    }
+  }
+
+  private static List<LoadedRange> joinAdjacent(List<LoadedRange> loadRanges) {
+    var joined = new ArrayList<LoadedRange>();
+    for (LoadedRange range : loadRanges.stream().sorted(START_ORDER).toList()) {
+      if (joined.isEmpty() || !isContinuedBy(joined.getLast(), range)) {
+        joined.add(range);
         continue;
       }
-      joined.setOperationTimeNanos(
-          Math.max(joined.getOperationTimeNanos(), range.getOperationTimeNanos()));
+      LoadedRange lower = joined.removeLast();
+      joined.add(
+          lower.toBuilder()
+              .setEndKey(range.getEndKey())
+              .setOperationTimeNanos(
+                  Math.max(lower.getOperationTimeNanos(), range.getOperationTimeNanos()))
+              .setCreationTimeMicros(
+                  Math.max(lower.getCreationTimeMicros(), range.getCreationTimeMicros()))
+              .build());
     }
-    ranges.sort(Comparator.comparingLong(LoadedRange::getOperationTimeNanos));
-    ranges.add(joined.build());
-    while (ranges.size() > MAX_RANGE_COUNT) {
-      record.setDiscardedLoadTimeNanos(
-          Math.max(
-              record.getDiscardedLoadTimeNanos(), ranges.removeFirst().getOperationTimeNanos()));
+    return joined;
+  }
+
+  /**
+   * Keeps the ids with the latest creation times, so a clock that is ahead affects no other load.
+   */
+  private static LoadedRange summarizeLoads(List<LoadedRange> ranges) {
+    var timesByLoadId = new LinkedHashMap<Long, Long>();
+    var unlistedTimes = new ArrayList<Long>();
+    for (LoadedRange range : ranges) {
+      DiscardedLoads earlier = range.getDiscardedLoads();
+      for (int index = 0; index < earlier.getLoadIdsCount(); index++) {
+        timesByLoadId.merge(
+            earlier.getLoadIds(index), earlier.getCreationTimesMicros(index), Math::max);
+      }
+      if (earlier.hasMaxUnlistedTimeMicros()) {
+        unlistedTimes.add(earlier.getMaxUnlistedTimeMicros());
+      }
+      if (!range.hasDiscardedLoads()) {
+        timesByLoadId.merge(range.getLoadId(), range.getCreationTimeMicros(), Math::max);
+      }
     }
-    record.clearLoadedRanges().addAllLoadedRanges(ranges);
+    var loads = new ArrayList<>(timesByLoadId.entrySet());
+    loads.sort(Map.Entry.comparingByValue());
+    int unlistedCount = Math.max(0, loads.size() - MAX_DISCARDED_ID_COUNT);
+    loads.subList(0, unlistedCount).forEach(load -> unlistedTimes.add(load.getValue()));
+    DiscardedLoads.Builder summary = DiscardedLoads.newBuilder();
+    unlistedTimes.stream().max(Long::compare).ifPresent(summary::setMaxUnlistedTimeMicros);
+    for (Map.Entry<Long, Long> load : loads.subList(unlistedCount, loads.size())) {
+      summary.addLoadIds(load.getKey()).addCreationTimesMicros(load.getValue());
+    }
+    List<ByteString> endKeys = ranges.stream().map(LoadedRange::getEndKey).toList();
+    return LoadedRange.newBuilder()
+        .setLoadId(SUMMARY_LOAD_ID)
+        .setStartKey(Collections.min(ranges, START_ORDER).getStartKey())
+        .setEndKey(
+            endKeys.contains(ByteString.EMPTY)
+                ? ByteString.EMPTY
+                : Collections.max(endKeys, KeyRange.KEY_ORDER))
+        .setDiscardedLoads(summary)
+        .build();
   }
 
   /** Removes the keys of other regions, so that a merge needs only to concatenate two lists. */

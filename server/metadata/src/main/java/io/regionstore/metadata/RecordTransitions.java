@@ -48,12 +48,11 @@ public final class RecordTransitions {
    * changes.
    */
   public static RegionRecord copyForSnapshot(RegionRecord record) {
-    return record.toBuilder()
-        .clearOwnerId()
+    RegionRecord.Builder copy = record.toBuilder();
+    LoadedRanges.resetOperationTimes(copy);
+    return copy.clearOwnerId()
         .clearRedoPoints()
         .clearChangeHistory()
-        .clearLoadedRanges()
-        .clearDiscardedLoadTimeNanos()
         .clearReplicaSegments()
         .build();
   }
@@ -200,6 +199,13 @@ public final class RecordTransitions {
     }
     LoadedRanges.addRange(loaded, range);
     return loaded.build();
+  }
+
+  /** Follows a merge. It is no part of it, because a master of 0.4.0 verifies the merged record. */
+  public static RegionRecord joinLoadedRanges(RegionRecord record) {
+    RegionRecord.Builder joined = startNextVersion(record);
+    LoadedRanges.joinRanges(joined);
+    return joined.build();
   }
 
   private static boolean isBelow(FileReference file, ByteString key) {

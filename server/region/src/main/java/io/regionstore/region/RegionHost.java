@@ -207,7 +207,7 @@ public final class RegionHost {
     compactor = new Compactor(host, jobCommitter);
     rangeDeleteHandler = new RangeDeleteHandler(host, router, flusher, commitQueue);
     loadHandler =
-        new LoadHandler(host, process.features(), router, admission, flusher, commitQueue);
+        new LoadHandler(host, process.features(), router, runner, admission, flusher, commitQueue);
     changeReadHandler =
         new ChangeReadHandler(
             host, router, runner, readHandler, new WatermarkAdvancer(host, commitQueue));
@@ -261,12 +261,9 @@ public final class RegionHost {
                 : writeHandler.write(request));
   }
 
-  /**
-   * As {@link #write}, for a metadata commit. It waits behind no client's request, and the rows
-   * that need no file read form one log entry.
-   */
-  public CompletableFuture<WriteResponse> writeImmediately(WriteRequest request) {
-    return Futures.invoke(() -> writeHandler.writeImmediately(request));
+  /** Writes a metadata commit as one log entry or not at all, ahead of all clients' requests. */
+  public CompletableFuture<WriteResponse> writeAtomically(WriteRequest request) {
+    return Futures.invoke(() -> writeHandler.writeAtomically(request));
   }
 
   public CompletableFuture<Empty> markOperationsCompleted(CompletedOperations completed) {

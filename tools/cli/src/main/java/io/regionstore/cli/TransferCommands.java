@@ -25,7 +25,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.UUID;
 import java.util.function.DoubleSupplier;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.jspecify.annotations.Nullable;
@@ -169,7 +168,7 @@ final class TransferCommands {
       checkUsage(
           Files.isDirectory(directory) && Files.isWritable(directory),
           "--temporary-directory %s is not a writable directory".formatted(directory));
-      return new BulkOptions(loadId.isEmpty() ? UUID.randomUUID().toString() : loadId, directory);
+      return new BulkOptions(loadId, directory);
     }
 
     private ImportOptions createImportOptions() {

@@ -111,8 +111,13 @@ class TransferCommandsTest {
     String command = "import loaded %s --key-columns van --bulk --load-id first";
     String rows = "van,state\nz,replaced\na,idle\nz,moving\n";
 
-    cluster.execute(command.formatted(writeFile(rows))).expectSuccess();
-    cluster.execute(command.formatted(writeFile(rows))).expectSuccess();
+    assertThat(
+            cluster.execute(command.formatted(writeFile(rows)) + " --format json").expectSuccess())
+        .containsPattern("row_count.: ?3");
+    CommandResult repetition =
+        cluster.execute(command.formatted(writeFile(rows)) + " --format json");
+    assertThat(repetition.expectSuccess()).containsPattern("row_count.: ?0");
+    assertThat(repetition.errors()).contains("3 row(s) were skipped");
     cluster.execute(command.formatted(writeFile("van,state\nz,parked\n"))).expectSuccess();
     cluster
         .execute(command.formatted(writeFile("van,state\nb,idle\nc,\"unclosed\n")))

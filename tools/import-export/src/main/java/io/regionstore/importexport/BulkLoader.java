@@ -1,5 +1,6 @@
 package io.regionstore.importexport;
 
+import com.google.protobuf.ByteString;
 import io.regionstore.client.Cell;
 import io.regionstore.client.FamilyDefinition;
 import io.regionstore.client.LoadFile;
@@ -8,6 +9,7 @@ import io.regionstore.client.RegionStoreException;
 import io.regionstore.client.Retention;
 import io.regionstore.client.Table;
 import io.regionstore.client.TableDefinition;
+import io.regionstore.protocol.ByteReader;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.Limits;
@@ -22,13 +24,20 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
 
 /**
@@ -58,6 +67,18 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
 
   /** Written by {@link #runningLoad}, and read after its end. */
   private int loadedFileCount;
+
+  /**
+   * The rows that an earlier attempt had added, and the others. Written by {@link #runningLoad}.
+   */
+  private long skippedRowCount;
+
+  private long addedRowCount;
+
+  /** For each key that no started file has, the rows of the input that it stands for. */
+  private final Deque<Integer> rowCountsOfKeys = new ArrayDeque<>();
+
+  private byte[] lastSortedKey = {};
 
   BulkLoader(
       Table table,
@@ -168,16 +189,26 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
       reportNote("no row was loaded");
       return new Importer.Result(0, getErrorCount(), getStopLineNumber());
     }
+    String loadId =
+        bulkOptions.loadId().isEmpty()
+            ? Instant.now().truncatedTo(ChronoUnit.MILLIS) + "/" + UUID.randomUUID()
+            : bulkOptions.loadId();
     reportNote(
-        "to resume this load after an interruption, repeat the command with --load-id "
-            + bulkOptions.loadId());
-    var builder = new LoadFileBuilder(computeLoadId(), families, this::startLoad);
+        "to resume this load after an interruption, repeat the command with --load-id " + loadId);
+    var builder =
+        new LoadFileBuilder(
+            computeLoadId(loadId),
+            parseCreationTimeMicros(loadId),
+            families,
+            listVersionLimits(),
+            this::startLoad);
     try {
       sorter.drainRows(
           (key, cells) -> {
             builder.addPackedCells(key, cells, cells.length);
-            sortedRecordCount++;
+            countSortedRecord(key);
           });
+
       builder.finish();
       awaitLoad();
     } catch (IOException failure) {
@@ -188,7 +219,55 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
           "%s. %d of the load's files had been added before, in key order"
               .formatted(failure.getMessage(), loadedFileCount));
     }
-    return new Importer.Result(rowCount, getErrorCount(), 0);
+    // Only this import's own attempts can have added rows under a generated id.
+    if (skippedRowCount == 0 || bulkOptions.loadId().isEmpty()) {
+      return new Importer.Result(rowCount, getErrorCount(), 0);
+    }
+    reportNote(
+        "%d row(s) were skipped, because load %s has added them before. To add them again, omit --load-id"
+            .formatted(skippedRowCount, loadId));
+    return new Importer.Result(addedRowCount, getErrorCount(), 0);
+  }
+
+  private void countSortedRecord(byte[] key) {
+    if (!Arrays.equals(key, lastSortedKey)) {
+      rowCountsOfKeys.addLast(1);
+    } else if (!isExport) {
+      rowCountsOfKeys.addLast(rowCountsOfKeys.removeLast() + 1);
+    }
+    lastSortedKey = key;
+    sortedRecordCount++;
+  }
+
+  /** Returns the instant before the first slash of {@code loadId}, or 0 if there is none. */
+  private static long parseCreationTimeMicros(String loadId) {
+    try {
+      return Math.max(
+          0, TimeUnit.SECONDS.toMicros(Instant.parse(loadId.split("/", 2)[0]).getEpochSecond()));
+    } catch (DateTimeParseException failure) {
+      return 0;
+    }
+  }
+
+  private Map<Integer, Integer> listVersionLimits() {
+    var limitsByFamilyId = new HashMap<Integer, Integer>();
+    for (FamilyDefinition family : definition.families()) {
+      limitsByFamilyId.put(
+          families.indexOf(family.name()) + 1, computeVersionLimit(family.retention()));
+    }
+    return limitsByFamilyId;
+  }
+
+  /** Returns the number of versions beyond which {@code rule} removes a cell of any age. */
+  private static int computeVersionLimit(Retention rule) {
+    return switch (rule) {
+      case Retention.MaxVersions(var versionCount) -> versionCount;
+      case Retention.AnyOf(var rules) ->
+          rules.stream().mapToInt(BulkLoader::computeVersionLimit).min().orElse(Integer.MAX_VALUE);
+      case Retention.AllOf(var rules) ->
+          rules.stream().mapToInt(BulkLoader::computeVersionLimit).max().orElse(Integer.MAX_VALUE);
+      case Retention.KeepAll _, Retention.MaxAge _ -> Integer.MAX_VALUE;
+    };
   }
 
   @Override
@@ -205,9 +284,8 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
   }
 
   /** Other rows get another id, so that a reused {@code --load-id} cannot skip them. */
-  private long computeLoadId() {
-    String identity =
-        "%d %d %s".formatted(inputChecksum.getValue(), recordCount, bulkOptions.loadId());
+  private long computeLoadId(String loadId) {
+    String identity = "%d %d %s".formatted(inputChecksum.getValue(), recordCount, loadId);
     UUID hash = UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8));
     return hash.getMostSignificantBits() ^ hash.getLeastSignificantBits();
   }
@@ -215,15 +293,36 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
   private void startLoad(LoadFile file) {
     awaitLoad();
     progress.redrawLine(() -> "loading: %d%%".formatted(100 * sortedRecordCount / recordCount));
-    runningLoad = CompletableFuture.runAsync(() -> loadFile(file));
+    int[] rowCounts = rowCountsOfKeys.stream().mapToInt(Integer::intValue).toArray();
+    rowCountsOfKeys.clear();
+    runningLoad = CompletableFuture.runAsync(() -> countRows(file, rowCounts, loadFile(file)));
   }
 
-  private void loadFile(LoadFile file) {
+  /** {@code rowCounts} has an element for each key of {@code file}. */
+  private void countRows(LoadFile file, int[] rowCounts, List<KeyRange> skippedRanges) {
+    var rangesByStartKey = new TreeMap<ByteString, KeyRange>(KeyRange.KEY_ORDER);
+    skippedRanges.forEach(range -> rangesByStartKey.put(range.start(), range));
+    ByteReader rows = file.getContent().openRows();
+    for (int keyRowCount : rowCounts) {
+      int keyLength = rows.readVarint();
+      ByteString key = ByteString.copyFrom(rows.getArray(), rows.skipBytes(keyLength), keyLength);
+      rows.skipBytes(rows.readVarint());
+      Map.Entry<ByteString, KeyRange> skipped = rangesByStartKey.floorEntry(key);
+      if (skipped != null && skipped.getValue().contains(key)) {
+        skippedRowCount += keyRowCount;
+      } else {
+        addedRowCount += keyRowCount;
+      }
+    }
+  }
+
+  /** Returns the ranges that an earlier attempt had loaded. */
+  private List<KeyRange> loadFile(LoadFile file) {
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        table.load(file);
+        List<KeyRange> skippedRanges = table.loadAndListSkipped(file);
         loadedFileCount++;
-        return;
+        return skippedRanges;
       } catch (RegionStoreException failure) {
         if (attemptCount == MAX_ATTEMPT_COUNT || !isTransient(failure)) {
           throw failure;

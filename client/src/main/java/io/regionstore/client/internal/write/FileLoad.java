@@ -1,6 +1,7 @@
 package io.regionstore.client.internal.write;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.regionstore.client.LoadFile;
 import io.regionstore.client.internal.core.CallerScope;
 import io.regionstore.client.internal.core.Schema;
 import io.regionstore.client.internal.routing.TableRouter;
@@ -9,6 +10,7 @@ import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.LoadFileContent;
 import io.regionstore.protocol.LoadRequest;
 import io.regionstore.rpc.Address;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -18,15 +20,21 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class FileLoad extends RangeWrite {
   private final LoadFileContent file;
+  private final long creationTimeMicros;
+  private final List<KeyRange> skippedRanges = new ArrayList<>();
 
-  private FileLoad(TableRouter router, LoadFileContent file, CallerScope scope) {
+  private FileLoad(TableRouter router, LoadFile file, CallerScope scope) {
     super(router, scope, "the file is partly loaded");
-    this.file = file;
+    this.file = file.getContent();
+    this.creationTimeMicros = file.getCreationTimeMicros();
   }
 
-  public static CompletableFuture<Void> start(
-      TableRouter router, LoadFileContent file, CallerScope scope) {
-    return new FileLoad(router, file, scope).writeRange(file.getRange());
+  /** Returns the ranges that an earlier call had loaded. */
+  public static CompletableFuture<List<KeyRange>> start(
+      TableRouter router, LoadFile file, CallerScope scope) {
+    var load = new FileLoad(router, file, scope);
+    return load.writeRange(file.getContent().getRange())
+        .thenApply(unused -> List.copyOf(load.skippedRanges));
   }
 
   @Override
@@ -41,6 +49,7 @@ public final class FileLoad extends RangeWrite {
             .setTableId(schema.getTableId())
             .setSchemaVersion(schema.getVersion())
             .setFile(UnsafeByteOperations.unsafeWrap(file.narrowTo(operation.range).getBytes()))
+            .setCreationTimeMicros(creationTimeMicros)
             .setOperationTimeNanos(
                 operation.getOrGenerateId(router.context.operationIds).timeNanos())
             .build();
@@ -50,11 +59,20 @@ public final class FileLoad extends RangeWrite {
         List.of(operation),
         request.getSerializedSize(),
         unused -> request,
-        (call, response) ->
-            operation.handleResponse(
-                call,
-                response.hasRejection() ? response.getRejection() : null,
-                response.getResumeKey(),
-                response.getUptimeMicros()));
+        (call, response) -> {
+          if (response.getIsSkipped()) {
+            skippedRanges.add(
+                new KeyRange(
+                    operation.range.start(),
+                    response.getResumeKey().isEmpty()
+                        ? operation.range.end()
+                        : response.getResumeKey()));
+          }
+          operation.handleResponse(
+              call,
+              response.hasRejection() ? response.getRejection() : null,
+              response.getResumeKey(),
+              response.getUptimeMicros());
+        });
   }
 }

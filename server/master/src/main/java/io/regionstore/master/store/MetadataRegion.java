@@ -248,7 +248,7 @@ public final class MetadataRegion implements MetadataStorage {
   private CompletableFuture<WriteResponse> attemptWrite(WriteRequest request) {
     WriteAdmission admission = host.getAdmission();
     admission.setLimitFactor(isNearLimitOnFullDisks() ? FULL_DISK_LIMIT_FACTOR : 1);
-    return host.writeImmediately(request);
+    return host.writeAtomically(request);
   }
 
   /** Pages hold uncompressed cells. A file of format version 1 states only its stored size. */

@@ -15,6 +15,7 @@ import io.regionstore.master.store.RegionPair;
 import io.regionstore.master.store.TableRecord;
 import io.regionstore.master.term.MasterSettings;
 import io.regionstore.master.term.MasterTerm;
+import io.regionstore.metadata.RecordLimits;
 import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.Empty;
@@ -212,6 +213,10 @@ public final class MergeCoordinator {
       throw createRejection(
           "%s have %d files, and a merge allows %d; compact the table first"
               .formatted(pair, fileCount, planner.getMaxFileCount()));
+    }
+    Optional<String> violation = RecordLimits.findMergeViolation(pair.lower(), pair.upper());
+    if (violation.isPresent()) {
+      throw createRejection(pair + " " + violation.get());
     }
     return pair;
   }

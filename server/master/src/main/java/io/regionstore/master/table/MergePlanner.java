@@ -6,6 +6,7 @@ import io.regionstore.master.store.MetadataState;
 import io.regionstore.master.store.RegionPair;
 import io.regionstore.master.store.TableRecord;
 import io.regionstore.master.term.MasterSettings;
+import io.regionstore.metadata.RecordLimits;
 import io.regionstore.protocol.RegionBoundary;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegionState;
@@ -135,7 +136,8 @@ final class MergePlanner {
         && lower.operationsPerSecond() + upper.operationsPerSecond()
             <= MAX_QUIET_OPERATIONS_PER_SECOND
         && observeQuietNanos(pair, lower.report().getRowCount() + upper.report().getRowCount())
-            >= quietTime.toNanos();
+            >= quietTime.toNanos()
+        && RecordLimits.findMergeViolation(pair.lower(), pair.upper()).isEmpty();
   }
 
   private @Nullable RegionLoad findOnlineLoad(RegionRecord record) {

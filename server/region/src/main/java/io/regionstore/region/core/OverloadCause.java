@@ -18,6 +18,7 @@ public enum OverloadCause {
   MEMTABLE_MEMORY("the memtables exceed region.memtable-memory"),
   LOG_SIZE("flushes are not keeping up with region.log-max-size"),
   FILE_COUNT("the region has more than region.max-file-count files"),
+  RECORD_SIZE("the region's file references are too large, and await a compaction"),
   METADATA_SIZE(GrowthRestrictions.describeRestriction(GrowthRestriction.NO_WRITES));
 
   private final String message;

@@ -16,5 +16,9 @@ public final class ProcessBudgets {
       new WeightedSemaphore("replay buffers", ReplayBudget.PROCESS_BUFFER_BYTES);
   final WeightedSemaphore largeReplayEntries =
       new WeightedSemaphore("large log entries", LargeEntryReservation.PROCESS_CAPACITY_BYTES);
+
+  /** The load files in progress. Each takes about three times its size. */
+  public final WeightedSemaphore loadFiles = new WeightedSemaphore("load files", 64 << 20);
+
   public final LargeRowMemory largeRows = new LargeRowMemory();
 }

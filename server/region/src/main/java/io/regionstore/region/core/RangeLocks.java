@@ -2,14 +2,18 @@ package io.regionstore.region.core;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
+import io.regionstore.runtime.Futures;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +29,45 @@ public final class RangeLocks {
 
   /** The first lock of each queue is held, and the others wait. No queue is empty. */
   private final Map<ByteString, List<RowLock>> rowLocksByKey = new HashMap<>();
+
+  private final List<WriteWatch> watches = new ArrayList<>();
+
+  /** Completes when no load holds or awaits its lock. */
+  private CompletableFuture<Void> lastLoad = Futures.completedVoid();
+
+  public void addWatch(WriteWatch watch) {
+    watches.add(watch);
+  }
+
+  public void removeWatch(WriteWatch watch) {
+    watches.remove(watch);
+  }
+
+  void recordWrite(RowEntryCursor entry) {
+    for (int index = 0; index < watches.size(); index++) {
+      watches.get(index).recordWrite(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
+    }
+  }
+
+  /** Tells the other loads that the one of {@code committed} has taken effect. */
+  public void recordLoad(WriteWatch committed) {
+    watches.stream()
+        .filter(watch -> watch != committed)
+        .forEach(watch -> watch.recordLoad(committed));
+  }
+
+  /** Runs {@code load} while {@code range} rejects writes, and no other load can commit. */
+  public <T> CompletableFuture<T> runLockedLoad(
+      KeyRange range, Supplier<CompletableFuture<T>> load) {
+    CompletableFuture<T> result =
+        lastLoad.thenCompose(
+            _ -> {
+              lockWrites(range);
+              return Futures.invoke(load).whenComplete((_, _) -> unlockWrites(range));
+            });
+    lastLoad = Futures.awaitEnd(result);
+    return result;
+  }
 
   void addRowLock(ByteString key, RowLock lock) {
     List<RowLock> queue = rowLocksByKey.computeIfAbsent(key, _ -> new ArrayList<>());

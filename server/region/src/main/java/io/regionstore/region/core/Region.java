@@ -2,6 +2,7 @@ package io.regionstore.region.core;
 
 import static java.util.Objects.requireNonNull;
 
+import io.regionstore.metadata.RecordLimits;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RegionRecord;
@@ -52,6 +53,7 @@ public final class Region {
   private final RangeLocks rangeLocks = new RangeLocks();
   private final List<FrozenMemtable> frozenMemtables = new ArrayList<>();
   private RegionRecord record;
+  private long compactableRecordBytes;
   private RegionLifecycle state;
   private Memtable activeMemtable;
   private long activeFirstLsn = NO_LSN;
@@ -94,6 +96,7 @@ public final class Region {
     this.fileUsage = fileUsage;
     this.range = KeyRange.of(record);
     this.record = record;
+    compactableRecordBytes = RecordLimits.measureCompactableBytes(record);
     this.activeMemtable = activeMemtable;
     state = new RegionLifecycle.Opening(openJob);
     activeMemtable.retain();
@@ -172,6 +175,10 @@ public final class Region {
     return record.getRedoPointsList().getLast().getFromLsn();
   }
 
+  long getCompactableRecordBytes() {
+    return compactableRecordBytes;
+  }
+
   /** Installs a committed record. */
   public void setRecord(RegionRecord committedRecord) {
     if (!isClosed()) {
@@ -180,6 +187,7 @@ public final class Region {
       fileUsage.removeRecord(record);
     }
     record = committedRecord;
+    compactableRecordBytes = RecordLimits.measureCompactableBytes(record);
     discardStore();
   }
 
@@ -293,6 +301,7 @@ public final class Region {
   public void recordWrite(long lsn, RowEntryCursor entry) {
     activeRowBytes += entry.getKeyLength() + entry.getMutationsLength();
     activeFirstLsn = Math.min(activeFirstLsn, lsn);
+    rangeLocks.recordWrite(entry);
     if (entryCopy != null) {
       entryCopy.addEntry(entry);
     }

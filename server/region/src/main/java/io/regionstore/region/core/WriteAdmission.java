@@ -1,5 +1,6 @@
 package io.regionstore.region.core;
 
+import io.regionstore.metadata.RecordLimits;
 import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.RowEntryCursor;
@@ -12,12 +13,6 @@ import org.jspecify.annotations.Nullable;
 public final class WriteAdmission {
   private static final long MAX_PENDING_LOG_BYTES = 64 << 20;
   public static final int LOG_LIMIT_FACTOR = 4;
-
-  /**
-   * Keeps a region splittable within {@code CommitQueue.MAX_COMMIT_BYTES} under any limit on its
-   * file count. The default of 200 references of the largest size stays below it.
-   */
-  private static final int MAX_RECORD_BYTES = 13 << 20;
 
   /** Above the share at which flushes run at full speed. */
   private static final double YIELDING_LIMIT_SHARE = 0.85;
@@ -135,19 +130,16 @@ public final class WriteAdmission {
             || isAhead(operationTimeNanos, discardedTimeNanos))) {
       return Rejections.createStaleOperationId(discardedTimeNanos);
     }
-    if (region.getRecord().getFilesCount() > maxFileCount
-        || region.getRecord().getSerializedSize() > MAX_RECORD_BYTES) {
-      return Rejections.createOverloaded(OverloadCause.FILE_COUNT);
-    }
-    return null;
+    return checkRecord(region, /* share= */ 1);
   }
 
   /** Returns why {@code region} takes no load now, or null. A load leaves a reserve to writes. */
   public @Nullable Rejection checkLoad(Region region, int fileBytes) {
-    if (region.getRecord().getFilesCount() > YIELDING_LIMIT_SHARE * maxFileCount
-        || region.getRecord().getSerializedSize() > YIELDING_LIMIT_SHARE * MAX_RECORD_BYTES) {
-      return Rejections.createOverloaded(OverloadCause.FILE_COUNT);
+    Rejection rejection = checkRecord(region, YIELDING_LIMIT_SHARE);
+    if (rejection != null) {
+      return rejection;
     }
+
     return hasSpaceForEntry(fileBytes)
         ? checkHostForYieldingWrite()
         : Rejections.createOverloaded(OverloadCause.DISK_FULL);
@@ -163,7 +155,15 @@ public final class WriteAdmission {
   }
 
   public boolean isNearFileLimit(Region region) {
-    return region.getRecord().getFilesCount() > maxFileCount / 2
-        || region.getRecord().getSerializedSize() > MAX_RECORD_BYTES / 2;
+    return checkRecord(region, /* share= */ 0.5) != null;
+  }
+
+  private @Nullable Rejection checkRecord(Region region, double share) {
+    if (region.getRecord().getFilesCount() > share * maxFileCount) {
+      return Rejections.createOverloaded(OverloadCause.FILE_COUNT);
+    }
+    return region.getCompactableRecordBytes() > share * RecordLimits.MAX_COMPACTABLE_BYTES
+        ? Rejections.createOverloaded(OverloadCause.RECORD_SIZE)
+        : null;
   }
 }

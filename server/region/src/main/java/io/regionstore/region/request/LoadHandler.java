@@ -8,6 +8,7 @@ import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.protocol.FamilyTimeRange;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.LoadFileContent;
 import io.regionstore.protocol.LoadRequest;
 import io.regionstore.protocol.LoadResponse;
@@ -20,19 +21,24 @@ import io.regionstore.protocol.TableSchema;
 import io.regionstore.region.commit.CommitQueue;
 import io.regionstore.region.core.HostContext;
 import io.regionstore.region.core.Region;
+import io.regionstore.region.core.RegionSettings;
 import io.regionstore.region.core.Rejections;
 import io.regionstore.region.core.WriteAdmission;
+import io.regionstore.region.core.WriteWatch;
 import io.regionstore.region.maintenance.Flusher;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Feature;
 import io.regionstore.runtime.FeatureGate;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.runtime.Throttle;
+import io.regionstore.runtime.WeightedSemaphore;
 import io.regionstore.storage.StorageSettings;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +48,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>Validate the whole file, and write the region's rows to new store files.
  *   <li>Lock their key range against writes, and flush the region if a memtable has a row in it.
  *       Otherwise an earlier write would take precedence over the new files.
+ *   <li>If a write or another load has changed one of the rows since step 1 assigned their
+ *       timestamp, write the files again with a new one. No write thus falls between timestamp and
+ *       commit.
  *   <li>Commit point: one CAS adds the references and a {@link LoadedRange}, which detects a
  *       repetition. The range also rejects reads until the outcome is definite.
  * </ol>
@@ -50,18 +59,31 @@ import org.jspecify.annotations.Nullable;
  * fails the attempt, and the client sends the file again. See journal/decisions/bulk-load.md.
  */
 public final class LoadHandler {
-  /** For all shards. A running load holds about three times its file's size. */
-  private static final long MAX_RUNNING_BYTES = 64 << 20;
 
   /** Bounds the commits that a split or flush waits behind. */
   private static final int MAX_RUNNING_COUNT = 16;
+
+  /** The process's budget fits this many usual files, whose shards share its compaction rate. */
+  private static final int MAX_LOADING_SHARD_COUNT = 4;
 
   /** More unflushed rows are flushed before the lock too, which shortens it. */
   private static final long MAX_LOCKED_FLUSH_BYTES = 1 << 20;
 
   /** The part of a request's file that is due in {@code region}. */
-  private record Attempt(
-      LoadRequest request, LoadFileContent file, Region region, KeyRange range) {}
+  private record Attempt(LoadRequest request, LoadFileContent file, Region region, KeyRange range) {
+    LoadedRange createLoadedRange() {
+      return LoadedRange.newBuilder()
+          .setLoadId(file.getLoadId())
+          .setStartKey(range.start())
+          .setEndKey(range.end())
+          .setOperationTimeNanos(request.getOperationTimeNanos())
+          .setCreationTimeMicros(request.getCreationTimeMicros())
+          .build();
+    }
+  }
+
+  /** What a pass over the rows of a file finds. */
+  private record FileKeys(WriteWatch watch, boolean hasServerTimestamp) {}
 
   private record RunningLoad(long tableId, long loadId, ByteString startKey) {}
 
@@ -69,16 +91,18 @@ public final class LoadHandler {
   private final FeatureGate features;
   private final RequestRouter router;
   private final WriteAdmission admission;
+  private final LoadSizeCheck sizeCheck;
+  private final Throttle throttle;
   private final Flusher flusher;
   private final CommitQueue commitQueue;
   private final Set<RunningLoad> runningLoads = new HashSet<>();
   private int runningCount;
-  private long runningBytes;
 
   public LoadHandler(
       HostContext host,
       FeatureGate features,
       RequestRouter router,
+      RequestRunner runner,
       WriteAdmission admission,
       Flusher flusher,
       CommitQueue commitQueue) {
@@ -86,27 +110,32 @@ public final class LoadHandler {
     this.features = features;
     this.router = router;
     this.admission = admission;
+    this.sizeCheck = new LoadSizeCheck(host, runner);
+    Supplier<Long> shardRate = host.settings().watchValue(StorageSettings.COMPACTION_RATE);
+    int shardCount = host.settings().get(RegionSettings.SHARD_COUNT).orElse(1);
+    throttle =
+        new Throttle(
+            host.environment().getEventLoop(),
+            () -> shardRate.get() * Math.max(1, (double) shardCount / MAX_LOADING_SHARD_COUNT));
     this.flusher = flusher;
     this.commitQueue = commitQueue;
   }
 
   public CompletableFuture<LoadResponse> loadFile(LoadRequest request) {
     features.checkEnabled(Feature.BULK_LOAD);
-    int fileBytes = request.getFile().size();
-    if (runningCount == MAX_RUNNING_COUNT
-        || (runningCount > 0
-            && runningBytes + fileBytes > host.getShardLimitBytes(MAX_RUNNING_BYTES))) {
-      return reject(Rejections.createOverloaded(runningCount + " loads are in progress"));
+    Limits.checkLength("load file", request.getFile().size(), LoadFileContent.MAX_FILE_BYTES);
+    WeightedSemaphore.Reservation memory = host.processBudgets().loadFiles.createReservation();
+    if (runningCount == MAX_RUNNING_COUNT || !memory.tryResize(request.getFile().size())) {
+      return reject(Rejections.createOverloaded("too many loads are in progress"));
     }
     runningCount++;
-    runningBytes += fileBytes;
     return Futures.computeInBackground(
             host.environment(), () -> LoadFileContent.parse(request.getFile().toByteArray()))
         .thenCompose(file -> routeFile(request, file))
         .whenComplete(
             (_, _) -> {
               runningCount--;
-              runningBytes -= fileBytes;
+              memory.releaseBytes();
             });
   }
 
@@ -119,18 +148,22 @@ public final class LoadHandler {
       return reject(routes.createRejection(startKey, false));
     }
     KeyRange range = file.getRange().intersect(region.getRange());
-    KeyRange loaded =
+    LoadedRange loaded =
         LoadedRanges.findFirstOverlap(region.getRecord(), file.getLoadId(), range).orElse(null);
-    if (loaded != null && loaded.contains(range.start())) {
-      return completedFuture(createSuccess(file, range.intersect(loaded)));
+    if (loaded != null && KeyRange.of(loaded).contains(range.start())) {
+      return completedFuture(
+          createSuccess(file, range.intersect(KeyRange.of(loaded))).toBuilder()
+              .setIsSkipped(loaded.getOperationTimeNanos() != request.getOperationTimeNanos())
+              .build());
     }
+
     checkTable(routes.getSchema());
     var attempt =
         new Attempt(
             request,
             file,
             region,
-            loaded == null ? range : new KeyRange(range.start(), loaded.start()));
+            loaded == null ? range : new KeyRange(range.start(), loaded.getStartKey()));
     Rejection rejection = checkAttempt(attempt);
     if (rejection == null) {
       rejection = admission.checkLoad(region, file.getBytes().length);
@@ -142,8 +175,10 @@ public final class LoadHandler {
     if (!runningLoads.add(load)) {
       return reject(Rejections.createOverloaded("an earlier attempt of the load is in progress"));
     }
-    return Futures.invoke(() -> writeFiles(attempt, routes.getSchema()))
-        .thenCompose(files -> addFiles(attempt, files))
+    TableSchema schema = routes.getSchema();
+    return Futures.computeInBackground(
+            host.environment(), () -> new FileKeys(new WriteWatch(file), file.hasServerTimestamp()))
+        .thenCompose(keys -> runAttempt(attempt, schema, keys))
         .whenComplete((_, _) -> runningLoads.remove(load));
   }
 
@@ -157,7 +192,7 @@ public final class LoadHandler {
     }
   }
 
-  /** Returns why {@code attempt} cannot commit now, or null. */
+  /** Returns why {@code attempt} cannot commit now, or null. Throws if it never can. */
   private @Nullable Rejection checkAttempt(Attempt attempt) {
     RegionRecord record = attempt.region.getRecord();
     if (!attempt.region.isServing()
@@ -165,6 +200,13 @@ public final class LoadHandler {
         || LoadedRanges.findFirstOverlap(record, attempt.file.getLoadId(), attempt.range)
             .isPresent()) {
       return Rejections.OFFLINE;
+    }
+    if (LoadedRanges.mayBeDiscarded(record, attempt.createLoadedRange())) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          ("%s has had too many later loads to tell whether loadId=%d has been applied to %s, and a repetition would undo later writes."
+                  + " To add the rows in any case, start a new load: omit --load-id, or use a new LoadFileBuilder")
+              .formatted(attempt.region, attempt.file.getLoadId(), attempt.range));
     }
     long timeNanos = attempt.request.getOperationTimeNanos();
     long discardedTimeNanos = record.getDiscardedLoadTimeNanos();
@@ -182,81 +224,122 @@ public final class LoadHandler {
         && !schema.hasPendingSchemaChange();
   }
 
-  private CompletableFuture<List<FileReference>> writeFiles(Attempt attempt, TableSchema schema) {
-    return Futures.computeInBackground(host.environment(), attempt.file::hasServerTimestamp)
-        .thenApply(
-            hasServerTimestamp ->
-                new LoadResolver(
-                    attempt.file,
-                    schema,
-                    host.cluster().getClusterTimeMicros(),
-                    // Explicit timestamps need no confirmed cluster time.
-                    hasServerTimestamp
-                        ? host.timestamps().assignTimestampMicros(schema)
-                        : PackedMutations.SERVER_TIMESTAMP,
-                    host.settings().get(StorageSettings.MAX_ROW_SIZE)))
+  /** The watch precedes the timestamp, so it sees every write with a later one. */
+  private CompletableFuture<LoadResponse> runAttempt(
+      Attempt attempt, TableSchema schema, FileKeys keys) {
+    attempt.region.getRangeLocks().addWatch(keys.watch);
+    return Futures.invoke(() -> writeFiles(attempt, schema, keys, throttle))
         .thenCompose(
-            resolver ->
-                Futures.computeInBackground(
-                    host.environment(), () -> resolver.resolveRows(attempt.range)))
+            files ->
+                files.isEmpty()
+                    ? completedFuture(createSuccess(attempt.file, attempt.range))
+                    : abandonUnlessAdded(files, () -> addFiles(attempt, schema, keys, files)))
+        .whenComplete((_, _) -> attempt.region.getRangeLocks().removeWatch(keys.watch));
+  }
+
+  private CompletableFuture<List<FileReference>> writeFiles(
+      Attempt attempt, TableSchema schema, FileKeys keys, Throttle fileThrottle) {
+    var resolver =
+        new LoadResolver(
+            attempt.file,
+            schema,
+            host.cluster().getClusterTimeMicros(),
+            // Explicit timestamps need no confirmed cluster time.
+            keys.hasServerTimestamp
+                ? host.timestamps().assignTimestampMicros(schema)
+                : PackedMutations.SERVER_TIMESTAMP,
+            host.settings().get(StorageSettings.MAX_ROW_SIZE));
+    return Futures.computeInBackground(
+            host.environment(), () -> resolver.resolveRows(attempt.range))
         .thenCompose(
             rows ->
                 host.engine()
                     .writeSortedRows(
-                        rows, schema, attempt.region.estimateSizeBytes(), host.getStorageTimes()));
+                        rows,
+                        schema,
+                        attempt.region.estimateSizeBytes(),
+                        host.getStorageTimes(),
+                        fileThrottle));
   }
 
-  /** The probe keeps the range unlocked unless the master responds. */
-  private CompletableFuture<LoadResponse> addFiles(Attempt attempt, List<FileReference> files) {
-    if (files.isEmpty()) {
-      return completedFuture(createSuccess(attempt.file, attempt.range));
-    }
-    Region region = attempt.region;
-    var rowRange = new KeyRange(files.getFirst().getLowerBound(), files.getLast().getUpperBound());
-    return Futures.invoke(
-            () ->
-                region.getUnflushedBytes() > MAX_LOCKED_FLUSH_BYTES
-                    ? flusher.flushRowsIn(region, rowRange)
-                    : Futures.completedVoid())
-        .thenCompose(_ -> commitQueue.probe())
-        .thenCompose(_ -> runLocked(attempt, files, rowRange))
+  /** The master keeps a file that a commit with an unknown outcome has introduced. */
+  private CompletableFuture<LoadResponse> abandonUnlessAdded(
+      List<FileReference> files, Supplier<CompletableFuture<LoadResponse>> addition) {
+    return Futures.invoke(addition)
         .whenComplete(
             (response, failure) -> {
-              // The master keeps a file that a commit with an unknown outcome has introduced.
               if (failure != null || response.hasRejection()) {
-                commitQueue.abandonFiles(files.stream().map(FileReference::getFileId).toList());
+                abandonFiles(files);
               }
             });
   }
 
-  private CompletableFuture<LoadResponse> runLocked(
-      Attempt attempt, List<FileReference> files, KeyRange rowRange) {
-    attempt.region.getRangeLocks().lockWrites(rowRange);
-    return Futures.invoke(() -> flusher.flushRowsIn(attempt.region, rowRange))
-        .thenCompose(_ -> commitQueue.runExclusively(() -> commitOnce(attempt, files, rowRange)))
-        .whenComplete((_, _) -> attempt.region.getRangeLocks().unlockWrites(rowRange));
+  private void abandonFiles(List<FileReference> files) {
+    commitQueue.abandonFiles(files.stream().map(FileReference::getFileId).toList());
+  }
+
+  /** The probe keeps the range unlocked unless the master responds. */
+  private CompletableFuture<LoadResponse> addFiles(
+      Attempt attempt, TableSchema schema, FileKeys keys, List<FileReference> files) {
+    Region region = attempt.region;
+    var rowRange = new KeyRange(files.getFirst().getLowerBound(), files.getLast().getUpperBound());
+    Supplier<CompletableFuture<LoadResponse>> lockedSteps =
+        () -> {
+          Rejection rejection = checkAttempt(attempt);
+          if (rejection != null) {
+            return reject(rejection);
+          }
+          if (!keys.hasServerTimestamp || !keys.watch.hasConflict()) {
+            return flushAndCommit(attempt, keys, files, rowRange);
+          }
+          return writeFiles(
+                  attempt,
+                  schema,
+                  keys,
+                  Throttle.createUnlimited(host.environment().getEventLoop()))
+              .thenCompose(
+                  newFiles ->
+                      abandonUnlessAdded(
+                          newFiles, () -> flushAndCommit(attempt, keys, newFiles, rowRange)))
+              .thenApply(
+                  response -> {
+                    if (!response.hasRejection()) {
+                      abandonFiles(files);
+                    }
+                    return response;
+                  });
+        };
+    return (region.getUnflushedBytes() > MAX_LOCKED_FLUSH_BYTES
+            ? flusher.flushRowsIn(region, rowRange)
+            : Futures.completedVoid())
+        .thenCompose(_ -> commitQueue.probe())
+        .thenCompose(_ -> region.getRangeLocks().runLockedLoad(rowRange, lockedSteps));
+  }
+
+  private CompletableFuture<LoadResponse> flushAndCommit(
+      Attempt attempt, FileKeys keys, List<FileReference> files, KeyRange rowRange) {
+    return flusher
+        .flushRowsIn(attempt.region, rowRange)
+        .thenCompose(_ -> sizeCheck.checkRows(attempt.region, attempt.file, files, rowRange))
+        .thenCompose(
+            _ -> commitQueue.runExclusively(() -> commitOnce(attempt, keys, files, rowRange)));
   }
 
   /** Runs while no other commit is in flight, so the record shows every earlier attempt. */
   private CompletableFuture<LoadResponse> commitOnce(
-      Attempt attempt, List<FileReference> files, KeyRange rowRange) {
+      Attempt attempt, FileKeys keys, List<FileReference> files, KeyRange rowRange) {
     Rejection rejection = checkAttempt(attempt);
     if (rejection != null) {
       return reject(rejection);
     }
     Region region = attempt.region;
-    checkRowSizes(region.getRecord(), files, rowRange);
     RegionRecord replacement =
         RecordTransitions.load(
             region.getRecord(),
             files,
-            LoadedRange.newBuilder()
-                .setLoadId(attempt.file.getLoadId())
-                .setStartKey(attempt.range.start())
-                .setEndKey(attempt.range.end())
-                .setOperationTimeNanos(attempt.request.getOperationTimeNanos())
-                .build(),
+            attempt.createLoadedRange(),
             host.timestamps().getLastTimestampMicros(region.getTableId()));
+
     region.getRangeLocks().lockReads(rowRange);
     return commitQueue
         .commit(List.of(region), List.of(replacement))
@@ -265,6 +348,7 @@ public final class LoadHandler {
                 switch (outcome) {
                   case CommitQueue.Committed(var records) -> {
                     installRecord(region, records.getFirst(), files);
+                    region.getRangeLocks().recordLoad(keys.watch);
                     if (!isSchemaStable(attempt.request)) {
                       throw new StoreException(
                           ErrorCode.OUTCOME_UNKNOWN, "the schema changed during a load");
@@ -278,40 +362,6 @@ public final class LoadHandler {
                           ErrorCode.OUTCOME_UNKNOWN, region + " was lost during a load");
                 })
         .whenComplete((_, _) -> region.getRangeLocks().unlockReads());
-  }
-
-  /** Bounds the merged rows by the largest row of each file, because a load reads no row. */
-  private void checkRowSizes(RegionRecord record, List<FileReference> files, KeyRange rowRange) {
-    long storedBytes = computeMaxStoredRowBytes(record, rowRange);
-    long loadedBytes = files.stream().mapToLong(FileReference::getMaxRowBytes).max().orElse(0);
-    long maxRowBytes = host.settings().get(StorageSettings.MAX_ROW_SIZE);
-    if (storedBytes > 0 && storedBytes + loadedBytes > maxRowBytes) {
-      throw LoadFileContent.createError(
-          "has a row of %d bytes, and stored rows in %s may have %d, which together exceed %s=%d: compact the table, or use ordinary writes"
-              .formatted(
-                  loadedBytes,
-                  rowRange,
-                  storedBytes,
-                  StorageSettings.MAX_ROW_SIZE.key(),
-                  maxRowBytes));
-    }
-  }
-
-  /** A row has parts only in the files that contain its key, so disjoint files do not add up. */
-  private static long computeMaxStoredRowBytes(RegionRecord record, KeyRange range) {
-    List<FileReference> files =
-        record.getFilesList().stream().filter(file -> range.overlaps(KeyRange.of(file))).toList();
-    // The sum rises only at a lower bound.
-    return files.stream()
-        .map(FileReference::getLowerBound)
-        .mapToLong(
-            key ->
-                files.stream()
-                    .filter(file -> KeyRange.of(file).contains(key))
-                    .mapToLong(FileReference::getMaxRowBytes)
-                    .sum())
-        .max()
-        .orElse(0);
   }
 
   private static void installRecord(Region region, RegionRecord record, List<FileReference> files) {

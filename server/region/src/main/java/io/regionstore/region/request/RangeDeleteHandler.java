@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import io.regionstore.metadata.ChangeHistories;
 import io.regionstore.metadata.RangeTombstones;
+import io.regionstore.metadata.RecordLimits;
 import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.protocol.DeleteRangeRequest;
 import io.regionstore.protocol.DeleteRangeResponse;
@@ -222,7 +223,7 @@ public final class RangeDeleteHandler {
               .formatted(
                   record.getRegionId(),
                   record.getChangeHistory().getRangeDeletesCount(),
-                  MAX_TOMBSTONE_BYTES));
+                  RecordLimits.MAX_RANGE_DELETE_BYTES));
     }
     if (RangeTombstones.sumEncodedSizes(record.getRangeTombstonesList()) > MAX_TOMBSTONE_BYTES
         && RangeTombstones.sumEncodedSizes(RangeTombstones.listMasking(record))
@@ -236,10 +237,7 @@ public final class RangeDeleteHandler {
 
   /** Returns whether the region rejects range deletes until those of its stream expire. */
   static boolean isChangeHistoryFull(RegionRecord record) {
-    return record.getChangeHistory().getRangeDeletesList().stream()
-            .mapToLong(RangeDeleteChange::getSerializedSize)
-            .sum()
-        > MAX_TOMBSTONE_BYTES;
+    return RecordLimits.measureRangeDeleteBytes(record) > RecordLimits.MAX_RANGE_DELETE_BYTES;
   }
 
   private DeleteRangeResponse createSuccess(DeleteRangeRequest request, RangeTombstone tombstone) {

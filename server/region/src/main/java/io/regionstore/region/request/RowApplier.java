@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.TableSchema;
+import io.regionstore.protocol.WriteRequest;
 import io.regionstore.region.core.HostContext;
 import io.regionstore.region.core.LogEntry;
 import io.regionstore.region.core.OverloadCause;
@@ -93,6 +94,33 @@ public final class RowApplier {
       } else {
         logEntry.truncate(entryOffset);
       }
+    }
+  }
+
+  /**
+   * Applies the resolved entries of {@code request}, which have no operation id, and logs them as
+   * one entry. It throws {@code UNAVAILABLE} only before the first. Any later failure stops the
+   * host, because its memtable then has rows that its log lacks.
+   */
+  void applyAtomically(Region region, TableSchema schema, WriteRequest request) {
+    ReadContext context = host.engine().createReadContext();
+    resolvedEntry.reset(request.entries(), 0, request.length());
+    while (resolvedEntry.advance()) {
+      admitEntry(resolvedEntry.getLength(), context);
+    }
+    long lsn = host.log().getLastLsn() + 1;
+    try {
+      beginBatch(request.tableId());
+      logEntry.writeBytes(request.entries(), 0, request.length());
+      resolvedEntry.reset(logEntry.getArray(), LogEntry.HEADER_BYTES, request.length());
+      while (resolvedEntry.advance()) {
+        region.getStore().applyOnce(resolvedEntry, lsn, schema, context);
+        region.recordWrite(lsn, resolvedEntry);
+      }
+      endBatch();
+    } catch (RuntimeException | Error failure) {
+      host.log().abort();
+      throw failure;
     }
   }
 

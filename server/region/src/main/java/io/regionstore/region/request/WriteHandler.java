@@ -121,11 +121,32 @@ public final class WriteHandler {
     lookahead.reset(Bytes.EMPTY, 0, 0);
   }
 
-  /** Applies {@code request} without queueing or slicing it. */
-  public CompletableFuture<WriteResponse> writeImmediately(WriteRequest request) {
+  /**
+   * Applies all rows of {@code request} as one log entry, or rejects them all. The rows have the
+   * form of the log, have no operation id, and lie in one region.
+   */
+  public CompletableFuture<WriteResponse> writeAtomically(WriteRequest request) {
     Limits.checkLength("write request", request.length(), MAX_REQUEST_BYTES);
-    return runner.runImmediately(
-        new Batch(request, /* isBulk= */ false, () -> false, () -> false, _ -> false));
+    RequestRouter.Routes routes = router.getRoutes(request.tableId(), request.schemaVersion());
+    var rows = new RowEntryCursor();
+    rows.reset(request.entries(), 0, request.length());
+    if (!rows.advance()) {
+      return completedFuture(createResponse(List.of()));
+    }
+    Region region = routes.findServingRegion(rows.copyKey(), /* isReverse= */ false);
+    if (region == null) {
+      return completedFuture(createRejection(routes.createRejection(rows.copyKey(), false)));
+    }
+    Rejection rejection = admission.checkHost();
+    if (rejection != null) {
+      return completedFuture(createRejection(rejection));
+    }
+    try {
+      applier.applyAtomically(region, routes.getSchema(), request);
+    } catch (StoreException failure) {
+      return completedFuture(createRejection(Rejections.createFromFailure(failure)));
+    }
+    return applier.respondWhenDurable(createResponse(List.of()));
   }
 
   public void markOperationsCompleted(CompletedOperations completed) {

@@ -1,5 +1,6 @@
 package io.regionstore.region.transition;
 
+import io.regionstore.metadata.RecordLimits;
 import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.protocol.RegionBoundary;
 import io.regionstore.protocol.RegionRecord;
@@ -14,6 +15,7 @@ import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -104,9 +106,22 @@ public final class Merger {
         && !merge.expectedBoundary.equals(merge.upper.getRecord().getStartBoundary())) {
       throw createRollbackError(merge);
     }
+    Optional<String> violation =
+        RecordLimits.findMergeViolation(merge.lower.getRecord(), merge.upper.getRecord());
+    if (violation.isPresent()) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          "%s and %s %s".formatted(merge.lower, merge.upper, violation.get()));
+    }
     takeParentsOffline(merge);
     return commitRecord(merge, buildRecord(merge))
-        .thenAccept(record -> openMergedRegion(merge, record));
+        .thenApply(record -> openMergedRegion(merge, record))
+        .thenCompose(
+            merged ->
+                merged.getRecord().getLoadedRangesCount() > 1
+                    ? commitQueue.updateFirstBatch(
+                        List.of(merged), RecordTransitions::joinLoadedRanges)
+                    : Futures.completedVoid());
   }
 
   /** Step 1. Flushes, still online, until one redo point fits both parents, and keeps it so. */
@@ -169,13 +184,14 @@ public final class Merger {
   }
 
   /** Step 6. */
-  private void openMergedRegion(Merge merge, RegionRecord record) {
+  private Region openMergedRegion(Merge merge, RegionRecord record) {
     reachFailpoint(Failpoint.MERGE_COMMITTED);
     Region merged = Region.createMerged(merge.lower, merge.upper, record);
     merge.listParents().forEach(host.regions()::remove);
     host.regions().add(merged);
     reachFailpoint(Failpoint.MERGE_REGION_OPEN);
     LOGGER.info("Merged {} and {} into {}", merge.lower, merge.upper, merged);
+    return merged;
   }
 
   private static StoreException createRollbackError(Merge merge) {

@@ -109,7 +109,7 @@ class LargeCommitTest {
       writeRowToEachRegion(regionCount, rowIndex);
       script.await(script.admin.flushTable(TABLE));
     }
-    for (int pairCount = regionCount / 2; pairCount > 0; pairCount /= 2) {
+    for (int pairCount = regionCount / 2; pairCount > 2; pairCount /= 2) {
       List<RegionInfo> regions = script.listRegions();
       for (int index = 0; index < pairCount; index++) {
         script.await(
@@ -117,8 +117,15 @@ class LargeCommitTest {
                 regions.get(2 * index).id(), regions.get(2 * index + 1).id()));
       }
     }
+    List<RegionInfo> quarters = script.listRegions();
+    script.assertRejected(
+        script.admin.mergeRegions(quarters.get(0).id(), quarters.get(1).id()), "a merge allows");
+    var commits = new OwnerCommits(script);
+    for (int index = 1; index < quarters.size(); index++) {
+      script.await(commits.startMerge());
+    }
+    restartOwner(StorageSettings.MAX_FILE_SIZE, "1B");
     assertOneFilePerRowInFirstTerm(regionCount * flushCount);
-
     assertThat(
             script.simulation.awaitFailure(script.table.put("key", FAMILY, "q", "value"), TIMEOUT))
         .hasMessageContaining("OVERLOADED");

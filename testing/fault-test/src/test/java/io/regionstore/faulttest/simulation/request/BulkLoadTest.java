@@ -32,6 +32,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -47,6 +48,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ValueSource(longs = {1, 2})
 class BulkLoadTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+  /** With it, a region keeps the ranges of only the minimum number of loads. */
+  private static final String LONG_KEY = "z".repeat(1100);
 
   private final ScriptedCluster script;
   private final SimulatedNetwork network;
@@ -135,8 +139,8 @@ class BulkLoadTest {
         .limitTo(1);
     long arrivalNanos = script.simulation.getNowNanos() + Duration.ofSeconds(28).toNanos();
     load(createFile("loaded", "b"));
-    for (int index = 0; index < LoadedRanges.MAX_RANGE_COUNT; index++) {
-      load(createFile("other", "z" + index));
+    for (int index = 0; index < LoadedRanges.MIN_LOAD_COUNT; index++) {
+      load(createFile("other", LONG_KEY + index));
       if (index % 8 == 0) {
         applyChange(LayoutChange.COMPACTION);
       }
@@ -145,6 +149,108 @@ class BulkLoadTest {
     assertThat(script.simulation.getNowNanos()).isLessThan(arrivalNanos);
     script.simulation.runFor(Duration.ofSeconds(30));
     assertThat(script.readVersions("b")).containsExactly("loaded");
+  }
+
+  @Test
+  void rejectsRepetitionWhoseRangeWasDiscarded() {
+    LoadFile file = createFile("loaded", "b");
+    load(file);
+    script.put("b", "later");
+    loadOthers(LoadedRanges.MIN_LOAD_COUNT, LONG_KEY);
+
+    script.assertRejected(script.table.load(file), "too many later loads");
+
+    load(createFile("new", "b"));
+    assertThat(script.readVersions("b")).containsExactly("new", "later", "loaded");
+  }
+
+  @Test
+  void countsLoadOfMergedRegionsOnce() {
+    script.splitAt("m");
+    LoadFile file = createFile("loaded", "b", "n");
+    load(file);
+    loadOthers(LoadedRanges.MIN_LOAD_COUNT - 2, LONG_KEY, "c".repeat(1100));
+    mergeRegions();
+    load(createFile("other", "x"));
+
+    assertThat(script.await(script.table.loadAndListSkipped(file)))
+        .containsExactly(file.getContent().getRange());
+    assertThat(script.readVersions("b")).containsExactly("loaded");
+  }
+
+  @Test
+  void skipsRepetitionInCloneRestoredAndUndroppedTable(@TempDir Path directory) {
+    LoadFile file = createFile("loaded", "b", "n");
+    assertThat(script.await(script.table.loadAndListSkipped(file))).isEmpty();
+    script.await(script.table.deleteRow("b"));
+    script.put("n", "later");
+    script.await(script.admin.createSnapshot(TABLE, "snapshot"));
+    script.await(script.admin.cloneSnapshot("snapshot", "clone"));
+    script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
+    script.await(script.admin.restoreBackup(directory, "restored", BackupOptions.DEFAULT));
+    script.await(script.admin.dropTable(TABLE));
+    script.await(script.admin.undropTable(TABLE));
+
+    for (String tableName : List.of("clone", "restored", TABLE)) {
+      script.await(script.createClient().getAsyncTable(tableName).load(file));
+      assertThat(script.scanValues(tableName)).as(tableName).containsExactly("later");
+    }
+  }
+
+  @Test
+  void ordersLoadAmongConcurrentAppends() {
+    for (int round = 0; round < 5; round++) {
+      String key = "row-" + round;
+      script.put(key, "old");
+      CompletableFuture<Void> load = script.table.load(createFile("loaded", key));
+      do {
+        appendMark(key);
+      } while (!load.isDone());
+      script.await(load);
+      appendMark(key);
+
+      assertThat(script.get(key).orElseThrow()).matches("loaded\\++");
+    }
+  }
+
+  /** The first load has the earlier timestamp, and then waits for a flush that the second skips. */
+  @Test
+  void ordersConcurrentLoadsOfOneRowByCommit() {
+    var random = new Random(1);
+    for (int index = 0; index < 20; index++) {
+      var value = new byte[500_000];
+      random.nextBytes(value);
+      script.await(
+          script.table.mutate(RowMutation.create("c" + index).setCell(FAMILY, "q", value)));
+    }
+    NetworkRule requests = script.countRequests(DataMethods.LOAD);
+    CompletableFuture<Void> slowLoad = script.table.load(createFile("slow", "b", "n"));
+    script.simulation.runUntil(() -> requests.getMatchCount() > 0, TIMEOUT);
+    script.simulation.runFor(Duration.ofMillis(2));
+
+    load(createFile("fast", "b"));
+    assertThat(script.readVersions("b")).containsExactly("fast");
+
+    script.await(slowLoad);
+
+    assertThat(script.readVersions("b")).containsExactly("slow", "fast");
+  }
+
+  @Test
+  void loadsLargeRowBesideAnotherLargeRow() {
+    script.splitAt("m");
+    String largeValue = "x".repeat(600_000);
+    script.put("stored", largeValue);
+
+    load(
+        buildFile(
+            List.of(
+                createRow("a", "small"),
+                createRow("n", largeValue),
+                createRow("stored", "small"),
+                createRow("z", "small"))));
+
+    assertThat(script.scanKeys(Scan.ALL)).containsExactly("a", "n", "stored", "z");
   }
 
   @Test
@@ -323,6 +429,27 @@ class BulkLoadTest {
 
   private void load(LoadFile file) {
     script.await(script.table.load(file));
+  }
+
+  private void loadOthers(int loadCount, String... keyPrefixes) {
+    for (int index = 0; index < loadCount; index++) {
+      String suffix = Integer.toString(index);
+      load(
+          createFile(
+              "other",
+              Stream.of(keyPrefixes)
+                  .sorted()
+                  .map(prefix -> prefix + suffix)
+                  .toArray(String[]::new)));
+      if (index % 8 == 0) {
+        applyChange(LayoutChange.COMPACTION);
+      }
+    }
+  }
+
+  private void appendMark(String key) {
+    script.await(
+        script.table.append(key.getBytes(UTF_8), FAMILY, "q".getBytes(UTF_8), "+".getBytes(UTF_8)));
   }
 
   private void changeRetention(Retention retention) {
