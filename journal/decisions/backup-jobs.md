@@ -46,12 +46,12 @@ Its write p99 was 164, 77 and 63 ms without, and 183, 156 and 331 ms with it. Th
 
 A day was 4 s, with 4 flushes of 1 MB. The table had 16 regions, a series prefix, `max-age=400s` and `storage.max-file-size=8MiB`, and held 390 MB.
 Over days 101 to 140, a daily backup copied 2.2% and reread 1.9% on average. The sum ranged from 1.5% to 7.4%, and exceeded the target of 5% on 12 days:
-all 16 regions were equal, and merged their files on the same days. A reread period of 30 would have given 5.5% on average, so the default is 50.
+all 16 regions were equal, and merged their files on the same days. A reread period of 30 would have given 5.5% on average, so the default was 50, until [that proved unsafe](../bugs/backup-reuses-object-that-is-corrupt-under-its-etag.md).
 
 ## Limits and leads
 
 - Only SeaweedFS was tested, over HTTP and with a credentials file. AWS itself, HTTPS, and the sources `environment`, `instance-profile` and `container` never ran.
-- A master can pause between its last renewal and the manifest's upload. If its job is ended and the location pruned meanwhile, the late manifest lacks files. `verify`, `restore` and `prune` then name them, and older backups are intact.
+- A master can pause between its last renewal and the manifest's upload. That [lost files](../bugs/late-manifest-lacks-pruned-files.md), and is fixed.
 - A failover repeats the files in progress. The new master could adopt the running attempts.
 - The files of a restore's failed attempts take space until the job ends.
 - A restore writes only 2 files per file server. A file server with many disks may need more. A limit that adapts to rejections would cover that.

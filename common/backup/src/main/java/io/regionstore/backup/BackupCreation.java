@@ -22,18 +22,24 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Takes a temporary snapshot, copies the files that the storage lacks, and writes a manifest. */
+/**
+ * Takes a temporary snapshot, copies the files that the storage lacks, and writes a manifest.
+ *
+ * <p>The job reserves the number after the newest manifest before it takes its snapshot, and
+ * commits under no other number. So a backup with a higher number has a later snapshot.
+ */
 final class BackupCreation extends BackupJob {
   private static final int FILES_PER_MANIFEST_PART = 10_000;
 
@@ -44,7 +50,9 @@ final class BackupCreation extends BackupJob {
   private final List<BackupFile> storedFiles = new ArrayList<>();
   private final BackupManifest.Builder header = BackupManifest.newBuilder();
   private SnapshotHandle snapshot = SnapshotHandle.getDefaultInstance();
-  private int number = 1;
+  private Set<StoreFileId> protectedFileIds = Set.of();
+  private int number;
+  private boolean isCommitted;
   private int regionCount;
   private int nextRegionIndex;
   private long sizeBytes;
@@ -56,46 +64,51 @@ final class BackupCreation extends BackupJob {
 
   @Override
   CompletableFuture<Void> runSteps() {
+    OptionalInt reservedNumber = state.findReservedNumber();
     return useLock(
         lock ->
-            io.runQuery(this::readNewestManifest).thenCompose(newest -> addBackup(newest, lock)));
+            io.runTask(() -> chooseNumber(reservedNumber))
+                .thenCompose(
+                    unused ->
+                        isCommitted || reservedNumber.isPresent()
+                            ? Futures.completedVoid()
+                            : state.reserveNumber(number))
+                .thenCompose(unused -> takeSnapshot())
+                .thenCompose(unused -> host.useSnapshot(snapshot, () -> copySnapshot(lock))));
   }
 
-  private Optional<ManifestSummary> readNewestManifest() throws IOException {
-    var newest = ManifestSummary.listManifests(storage).lastEntry();
-    return newest == null ? Optional.empty() : Optional.of(readManifest(newest.getValue()));
-  }
-
-  private CompletableFuture<Void> addBackup(
-      Optional<ManifestSummary> newest, BackupStorage.Lock lock) {
-    if (newest.isPresent()) {
-      BackupManifest content = newest.get().content();
-      if (content.getJobId() == spec.getJobId()) {
-        // An earlier attempt has committed.
-        result
-            .addBackups(
-                newest.get().describeBackup().setCopiedBytes(sumSizesWithResult(content, COPIED)))
-            .setVerifiedBytes(sumSizesWithResult(content, VERIFIED));
-        return Futures.completedVoid();
-      }
-      // A restore takes the newest backup, which would otherwise be that of either table.
-      checkArgument(
-          content.getSchema().getName().equals(spec.getTableName()),
-          "%s holds backups of table '%s': use another for table '%s'"
-              .formatted(
-                  storage.describeLocation(), content.getSchema().getName(), spec.getTableName()));
-      number = newest.get().getNumber() + 1;
+  /** Also finds out whether an earlier attempt has committed. Blocks. */
+  private void chooseNumber(OptionalInt reservedNumber) throws IOException {
+    var manifests = ManifestSummary.listManifests(storage);
+    number = reservedNumber.orElse(manifests.isEmpty() ? 1 : manifests.lastKey() + 1);
+    if (manifests.isEmpty()) {
+      return;
     }
-    // Under the lock, so that a backup with a higher number has a later snapshot.
-    return takeSnapshot()
-        .thenCompose(unused -> host.useSnapshot(snapshot, () -> copySnapshot(lock)));
-  }
-
-  private long sumSizesWithResult(BackupManifest content, long taskResult) {
-    return content.getFilesList().stream()
-        .filter(file -> state.findResult(file).equals(OptionalLong.of(taskResult)))
-        .mapToLong(BackupFile::getSizeBytes)
-        .sum();
+    ManifestSummary manifest =
+        readManifest(manifests.getOrDefault(number, manifests.lastEntry().getValue()));
+    BackupManifest content = manifest.content();
+    protectedFileIds =
+        content.getFilesList().stream()
+            .map(file -> StoreFileId.of(content.getClusterId(), file))
+            .collect(Collectors.toSet());
+    if (content.getJobId() == spec.getJobId()) {
+      isCommitted = true;
+      number = manifest.getNumber();
+      result.addBackups(manifest.describeBackup());
+      return;
+    }
+    // A restore takes the newest backup, which would otherwise be that of either table.
+    checkArgument(
+        content.getSchema().getName().equals(spec.getTableName()),
+        "%s holds backups of table '%s': use another for table '%s'"
+            .formatted(
+                storage.describeLocation(), content.getSchema().getName(), spec.getTableName()));
+    if (manifest.getNumber() >= number) {
+      throw new StoreException(
+          ErrorCode.ALREADY_EXISTS,
+          "another job added backup %d to %s while this one was interrupted, and may have later rows"
+              .formatted(manifest.getNumber(), storage.describeLocation()));
+    }
   }
 
   private CompletableFuture<Void> takeSnapshot() {
@@ -133,9 +146,15 @@ final class BackupCreation extends BackupJob {
             })
         .thenCompose(
             unused ->
-                io.useResource(
-                    () -> new ManifestWriter(storage, number),
-                    writer -> writeManifest(writer, lock)));
+                isCommitted
+                    ? Futures.completedVoid()
+                    : io.useResource(
+                        () -> new ManifestWriter(storage, number),
+                        writer -> writeManifest(writer, lock)))
+        // A store may let a commit and its abort both succeed. The next attempt then restores the
+        // files.
+        .thenCompose(unused -> io.runTask(lock::renewLease))
+        .thenRun(() -> result.getBackupsBuilder(0).setCopiedBytes(copiedBytes));
   }
 
   private CompletableFuture<Void> forEachPage(
@@ -186,21 +205,39 @@ final class BackupCreation extends BackupJob {
   private CompletableFuture<Void> storeFile(SourceFile source, CopyInventory inventory) {
     long fileBytes = source.file().getSizeBytes();
     StoredCopy copy = inventory.findCopy(getId(source.file()), fileBytes).orElse(null);
-    if (copy == null || copy.checksum().isEmpty() || copy.object().sizeBytes() != fileBytes) {
+    if (copy == null || copy.object().sizeBytes() != fileBytes || !isReusable(copy, source)) {
       return copyFile(source, inventory);
     }
     BackupFile file = source.file().toBuilder().setChecksum(copy.checksum().orElseThrow()).build();
-    return verifyCopy(copy, file, isRereadDue(file, number))
-        .thenCompose(unused -> updateChecksumRecord(copy))
-        .thenRun(() -> storedFiles.add(file))
-        .exceptionallyCompose(
-            failure ->
-                isUnreadableCopy(failure) ? copyFile(source, inventory) : failedFuture(failure));
+    return verifyCopy(copy, file, isRereadDue(file))
+        .handle((unused, failure) -> failure == null)
+        .thenCompose(isIntact -> isIntact ? reuseCopy(copy, file) : copyFile(source, inventory));
   }
 
-  private static boolean isUnreadableCopy(Throwable failure) {
-    return StoreException.getCode(failure) == ErrorCode.CORRUPTED
-        || Futures.unwrap(failure) instanceof UncheckedIOException;
+  /**
+   * In an object store, a pruning that has lost its lock may still delete any copy that has no
+   * checksum record and belongs to no manifest.
+   */
+  private boolean isReusable(StoredCopy copy, SourceFile source) {
+    return copy.checksum().isPresent()
+        && (copy.recordKey() != null
+            || copy.object().entityTag().isEmpty()
+            || protectedFileIds.contains(getId(source.file())));
+  }
+
+  /** Selects each file for one of any {@code rereadPeriod} consecutive backup numbers. */
+  private boolean isRereadDue(BackupFile file) {
+    // File ids are random.
+    int phase = Math.floorMod(file.getFileId() + file.getStartOffset(), context.rereadPeriod());
+    return phase == number % context.rereadPeriod();
+  }
+
+  private CompletableFuture<Void> reuseCopy(StoredCopy copy, BackupFile file) {
+    storedFiles.add(file);
+    if (state.findResult(file).equals(OptionalLong.of(COPIED))) {
+      copiedBytes += file.getSizeBytes();
+    }
+    return updateChecksumRecord(copy);
   }
 
   /** An intact copy has a new entity tag after a move to another bucket, for example. */
@@ -217,6 +254,7 @@ final class BackupCreation extends BackupJob {
 
   /** The new copy also replaces the unusable ones in earlier backups. */
   private CompletableFuture<Void> copyFile(SourceFile source, CopyInventory inventory) {
+    checkNotCancelled();
     var task =
         BackupTask.Copy.newBuilder()
             .setSource(
@@ -248,17 +286,14 @@ final class BackupCreation extends BackupJob {
     return io.runTask(() -> writer.appendPart(content))
         .thenCompose(unused -> forEachPage(page -> io.runTask(() -> appendRegions(writer, page))))
         .thenCompose(unused -> io.runQuery(() -> appendFiles(writer, content)))
-        .thenAccept(backup -> result.addBackups(backup.setCopiedBytes(copiedBytes)))
-        .thenCompose(unused -> state.beginCommit())
+        .thenCompose(backup -> state.beginCommit(result.addBackups(backup).build()))
         .thenCompose(
             unused ->
                 io.runTask(
                     () -> {
                       storage.syncObjects(BackupKeys.formatClusterPrefix(content.getClusterId()));
-                      // No job has pruned since the listing.
-                      lock.renewLease();
                       // Commit point: the backup exists, and all its files are durable.
-                      writer.commitManifest();
+                      writer.commitManifest(lock);
                     }));
   }
 

@@ -7,6 +7,15 @@ import io.regionstore.runtime.StoreException;
 
 /** Classifies and encodes the failures of jobs and their tasks. */
 public final class BackupFailures {
+  /** A job has more files than {@link JobContext#maxFileCount}. */
+  public static final class FileCountException extends StoreException {
+    private static final long serialVersionUID = 1;
+
+    private FileCountException(String message) {
+      super(ErrorCode.INVALID_ARGUMENT, message);
+    }
+  }
+
   private BackupFailures() {}
 
   /** Returns whether another attempt, perhaps on another server, may succeed. */
@@ -34,8 +43,7 @@ public final class BackupFailures {
   }
 
   static StoreException createFileCountError(String subject, int maxFileCount) {
-    return new StoreException(
-        ErrorCode.INVALID_ARGUMENT,
+    return new FileCountException(
         "%s has over %d files, which is the limit of one job: raise the master's heap"
             .formatted(subject, maxFileCount));
   }

@@ -78,6 +78,11 @@ public abstract class BackupJob implements TaskObserver {
         });
   }
 
+  /** Completes if the storage responds to a listing. */
+  public static CompletableFuture<Void> probeStorage(JobContext context) {
+    return context.io().runTask(() -> ManifestSummary.listManifests(context.storage()));
+  }
+
   /** Throws {@code INVALID_ARGUMENT} for a job that no storage and no cluster could run. */
   public static void checkSpec(BackupJobSpec spec) {
     BackupJobSpec.Kind kind = spec.getKind();
@@ -183,16 +188,10 @@ public abstract class BackupJob implements TaskObserver {
     return ManifestSummary.readManifest(storage, object, context.maxFileCount());
   }
 
-  /** Selects each file for one of any {@code rereadPeriod} consecutive backup numbers. */
-  final boolean isRereadDue(BackupFile file, int backupNumber) {
-    // File ids are random.
-    int phase = Math.floorMod(file.getFileId() + file.getStartOffset(), context.rereadPeriod());
-    return phase == backupNumber % context.rereadPeriod();
-  }
-
   /**
    * Fails with {@code CORRUPTED} unless {@code copy} has the checksum of {@code file}. It reads the
-   * copy if {@code isReadRequired}, or if the storage's own checksum does not prove it unchanged.
+   * copy if {@code isReadRequired}, or if the storage's own checksum does not prove it unchanged. A
+   * read that fails a few times fails the call, and no later backup reuses the copy.
    */
   final CompletableFuture<Void> verifyCopy(
       StoredCopy copy, BackupFile file, boolean isReadRequired) {
@@ -205,21 +204,36 @@ public abstract class BackupJob implements TaskObserver {
       addProgress(file.getSizeBytes());
       return Futures.completedVoid();
     }
-    return host.runTask(BackupTask.newBuilder().setVerify(copy.toBackupObject(file)).build(), this)
-        .thenRun(
-            () -> {
-              addVerifiedBytes(file.getSizeBytes());
-              state.recordResult(file, VERIFIED);
-            })
+    return host.tryTask(createVerificationTask(copy, file), this)
+        .thenRun(() -> recordVerification(file))
         .exceptionallyCompose(
-            failure ->
-                // The next backup replaces a copy without a record. A read-only job cannot delete
-                // it.
-                Futures.awaitEnd(
-                        StoreException.getCode(failure) == ErrorCode.CORRUPTED
-                            ? deleteChecksumRecord(copy)
-                            : Futures.completedVoid())
-                    .thenCompose(unused -> failedFuture(failure)));
+            failure -> isCancelled() ? failedFuture(failure) : discardCopy(copy, failure));
+  }
+
+  static BackupTask createVerificationTask(StoredCopy copy, BackupFile file) {
+    return BackupTask.newBuilder().setVerify(copy.toBackupObject(file)).build();
+  }
+
+  final void recordVerification(BackupFile file) {
+    addVerifiedBytes(file.getSizeBytes());
+    state.recordResult(file, VERIFIED);
+  }
+
+  /** The next backup replaces a copy without a record. Fails with {@code readFailure}. */
+  private CompletableFuture<Void> discardCopy(StoredCopy copy, Throwable readFailure) {
+    return deleteChecksumRecord(copy)
+        .handle(
+            (unused, deletionFailure) ->
+                deletionFailure == null
+                        || StoreException.getCode(readFailure) != ErrorCode.CORRUPTED
+                    ? readFailure
+                    : new StoreException(
+                        ErrorCode.CORRUPTED,
+                        "%s. This job could not delete its checksum record, so only a backup with %s=1 is sure to replace it"
+                            .formatted(
+                                Futures.unwrap(readFailure).getMessage(),
+                                BackupSettings.REREAD_PERIOD.key())))
+        .thenCompose(CompletableFuture::failedFuture);
   }
 
   final CompletableFuture<Void> deleteChecksumRecord(StoredCopy copy) {

@@ -1,19 +1,22 @@
 package io.regionstore.backup;
 
+import io.regionstore.protocol.BackupJobResult;
 import io.regionstore.protocol.BackupJobSpec;
 import io.regionstore.runtime.Futures;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Verifies the newest backup, and removes the oldest ones and every file that no kept backup needs.
  *
  * <p>It deletes manifests, then checksum records, then copies. So each manifest that an
  * interruption leaves is complete. And a backup that takes the lock from a paused attempt reuses no
- * copy which that attempt may still delete, because such a copy has lost its checksum.
+ * copy which that attempt may still delete, because such a copy has lost its checksum record.
  */
 final class BackupPruning extends BackupVerification {
   BackupPruning(JobContext context, BackupJobSpec spec) {
@@ -35,17 +38,16 @@ final class BackupPruning extends BackupVerification {
   private CompletableFuture<Void> pruneBackups(
       List<BackupStorage.StoredObject> manifests, BackupStorage.Lock lock) {
     int removedCount = Math.max(0, manifests.size() - spec.getKeepCount());
-    result.setRemovedBackupCount(removedCount);
     return loadManifests(manifests.subList(removedCount, manifests.size()))
-        .thenCompose(unused -> verifyNewestBackup())
-        .thenCompose(unused -> state.beginCommit())
+        .thenCompose(unused -> verifyNewestBackup(/* isReadRequired= */ removedCount > 0))
+        .thenCompose(unused -> planRemoval(removedCount))
         .thenCompose(unused -> deleteUnderLock(manifests.subList(0, removedCount), lock))
         .thenCompose(unused -> deleteUnusedObjects(/* isChecksumRecord= */ true, lock))
         .thenCompose(unused -> deleteUnusedObjects(/* isChecksumRecord= */ false, lock));
   }
 
-  /** Rereads the files whose last reread by a backup is half a period old. */
-  private CompletableFuture<Void> verifyNewestBackup() {
+  /** Only a read of every file proves that a backup which restores remains. */
+  private CompletableFuture<Void> verifyNewestBackup(boolean isReadRequired) {
     int number = result.getBackups(result.getBackupsCount() - 1).getNumber();
     return io.runQuery(
             () -> {
@@ -53,9 +55,29 @@ final class BackupPruning extends BackupVerification {
               newestFiles.values().removeIf(listed -> listed.number() != number);
               return newestFiles;
             })
+        .thenCompose(files -> verifyFiles(files, isReadRequired));
+  }
+
+  /** Counts before the first deletion, because a later attempt lists only the remainder. */
+  private CompletableFuture<Void> planRemoval(int backupCount) {
+    return state
+        .findPlannedResult()
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(
+            () -> io.runQuery(() -> countUnusedCopies().setRemovedBackupCount(backupCount).build()))
         .thenCompose(
-            files ->
-                verifyFiles(files, file -> isRereadDue(file, number + context.rereadPeriod() / 2)));
+            plan -> {
+              result.mergeFrom(plan);
+              return state.beginCommit(plan);
+            });
+  }
+
+  private BackupJobResult.Builder countUnusedCopies() throws IOException {
+    var sizes = new LongSummaryStatistics();
+    forEachUnusedObject(/* isChecksumRecord= */ false, object -> sizes.accept(object.sizeBytes()));
+    return BackupJobResult.newBuilder()
+        .setRemovedFileCount(Math.toIntExact(sizes.getCount()))
+        .setRemovedBytes(sizes.getSum());
   }
 
   private CompletableFuture<Void> deleteUnusedObjects(
@@ -63,15 +85,6 @@ final class BackupPruning extends BackupVerification {
     return io.runQuery(() -> listUnusedObjects(isChecksumRecord))
         .thenCompose(
             objects -> {
-              if (!isChecksumRecord) {
-                result
-                    .setRemovedFileCount(result.getRemovedFileCount() + objects.size())
-                    .setRemovedBytes(
-                        result.getRemovedBytes()
-                            + objects.stream()
-                                .mapToLong(BackupStorage.StoredObject::sizeBytes)
-                                .sum());
-              }
               boolean isComplete = objects.size() < context.maxFileCount();
               return deleteUnderLock(objects, lock)
                   .thenCompose(
@@ -82,24 +95,33 @@ final class BackupPruning extends BackupVerification {
             });
   }
 
-  /**
-   * Returns up to {@code maxFileCount} objects. It ignores every key that no backup has written.
-   */
+  /** Returns up to {@code maxFileCount} objects. */
   private List<BackupStorage.StoredObject> listUnusedObjects(boolean isChecksumRecord)
       throws IOException {
     var objects = new ArrayList<BackupStorage.StoredObject>();
-    storage.listObjects(
-        BackupKeys.FILE_PREFIX,
+    forEachUnusedObject(
+        isChecksumRecord,
         object -> {
-          if (objects.size() < context.maxFileCount()
-              && BackupKeys.parseFileKey(object.key())
-                  .filter(key -> key.isChecksumRecord() == isChecksumRecord)
-                  .filter(key -> !filesById.containsKey(key.fileId()))
-                  .isPresent()) {
+          if (objects.size() < context.maxFileCount()) {
             objects.add(object);
           }
         });
     return objects;
+  }
+
+  /** It ignores every key that no backup has written. */
+  private void forEachUnusedObject(
+      boolean isChecksumRecord, Consumer<BackupStorage.StoredObject> consumer) throws IOException {
+    storage.listObjects(
+        BackupKeys.FILE_PREFIX,
+        object -> {
+          if (BackupKeys.parseFileKey(object.key())
+              .filter(key -> key.isChecksumRecord() == isChecksumRecord)
+              .filter(key -> !filesById.containsKey(key.fileId()))
+              .isPresent()) {
+            consumer.accept(object);
+          }
+        });
   }
 
   /** The renewal proves that no backup has started between the manifests' listing and now. */

@@ -102,7 +102,7 @@ final class BackupRestore extends BackupJob {
     startProgress(result.getBackups(0).getSizeBytes());
     return runInParallel(tasks, objects -> restorePhysicalFile(snapshot, objects))
         // From here on, every attempt has the same new file ids.
-        .thenCompose(unused -> state.beginCommit())
+        .thenCompose(unused -> state.beginCommit(result.build()))
         .thenCompose(unused -> addRegions(snapshot, manifest))
         // Commit point: the table exists.
         .thenCompose(unused -> host.createTable(snapshot).thenRun(() -> {}));

@@ -39,8 +39,8 @@ public final class BackupSettings {
   public static final Setting<Integer> REREAD_PERIOD =
       Setting.ofCount(
           "backup.reread-period",
-          "50",
-          "The number of consecutive backups to object storage within which each reused file is read again and verified.");
+          "1",
+          "The number of consecutive backups to object storage within which each reused file is read again and verified. Above 1, a backup can succeed with a file that was corrupted under its old ETag.");
 
   public static final List<Setting<?>> ALL =
       List.of(DESTINATIONS, S3_ENDPOINT, S3_REGION, S3_CREDENTIALS, RATE_PER_SERVER, REREAD_PERIOD);

@@ -30,8 +30,12 @@ public interface BackupStorage {
     /** A storage that can rename gives the object {@code preferredKey}. Another keeps its key. */
     StoredObject commitObject(String preferredKey) throws IOException;
 
-    /** Commits durably, or throws {@code UNAVAILABLE} if an object has the key. */
-    void commitIfAbsent() throws IOException;
+    /**
+     * Commits durably, or throws {@code UNAVAILABLE} if an object has the key. However late the
+     * request arrives, it has no effect once a later holder of {@code lock} has called {@link
+     * #deleteIncompleteObjects}.
+     */
+    void commitIfAbsent(Lock lock) throws IOException;
   }
 
   /** The exclusive right to add or remove backups. */

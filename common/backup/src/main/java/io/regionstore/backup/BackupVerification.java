@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 
 /** Reads each file of the selected backups once, and reports all that differ from a manifest. */
 class BackupVerification extends BackupJob {
@@ -38,7 +37,7 @@ class BackupVerification extends BackupJob {
   CompletableFuture<Void> runSteps() {
     return io.runQuery(this::selectManifests)
         .thenCompose(this::loadManifests)
-        .thenCompose(unused -> verifyFiles(filesById, file -> true));
+        .thenCompose(unused -> verifyFiles(filesById, /* isReadRequired= */ true));
   }
 
   /**
@@ -57,15 +56,14 @@ class BackupVerification extends BackupJob {
 
   /** Fails with {@code CORRUPTED} if any of {@code files} is defective. See {@link #verifyCopy}. */
   final CompletableFuture<Void> verifyFiles(
-      Map<StoreFileId, ListedFile> files, Predicate<BackupFile> isReadRequired) {
+      Map<StoreFileId, ListedFile> files, boolean isReadRequired) {
     return io.runQuery(() -> CopyInventory.listCopies(storage, files.keySet()))
         .thenCompose(
             inventory -> {
               startProgress(
                   files.values().stream().mapToLong(listed -> listed.file().getSizeBytes()).sum());
               return runInParallel(
-                  files.values(),
-                  listed -> verifyFile(listed, inventory, isReadRequired.test(listed.file())));
+                  files.values(), listed -> verifyFile(listed, inventory, isReadRequired));
             })
         .thenRun(
             () -> {
@@ -96,7 +94,7 @@ class BackupVerification extends BackupJob {
       ListedFile listed, CopyInventory inventory, boolean isReadRequired) {
     return Futures.invoke(
             () ->
-                verifyCopy(
+                verifyWithRetries(
                     inventory.getCopy(listed.id(), listed.file()), listed.file(), isReadRequired))
         .exceptionallyCompose(
             failure -> {
@@ -112,5 +110,17 @@ class BackupVerification extends BackupJob {
               }
               return Futures.completedVoid();
             });
+  }
+
+  /** An unreadable copy may be part of an outage, so it gets all retries of the job. */
+  private CompletableFuture<Void> verifyWithRetries(
+      StoredCopy copy, BackupFile file, boolean isReadRequired) {
+    return verifyCopy(copy, file, isReadRequired)
+        .exceptionallyCompose(
+            failure ->
+                isCancelled() || StoreException.getCode(failure) == ErrorCode.CORRUPTED
+                    ? failedFuture(failure)
+                    : host.runTask(createVerificationTask(copy, file), this)
+                        .thenRun(() -> recordVerification(file)));
   }
 }

@@ -162,7 +162,7 @@ public record DirectoryStorage(Path root) implements BackupStorage {
 
     /** The directory's lock makes the test and the rename atomic. */
     @Override
-    public void commitIfAbsent() throws IOException {
+    public void commitIfAbsent(BackupStorage.Lock lock) throws IOException {
       if (Files.exists(root.resolve(key))) {
         throw new StoreException(
             ErrorCode.UNAVAILABLE, "'" + describeObject(key) + "' already exists");

@@ -36,4 +36,9 @@ public interface JobHost {
    * Runs {@code task} through a {@link FileTransfers}, in this process or another, with retries.
    */
   CompletableFuture<BackupTaskResult> runTask(BackupTask task, TaskObserver observer);
+
+  /** As {@link #runTask}, but fails after a few attempts, for a task that has an alternative. */
+  default CompletableFuture<BackupTaskResult> tryTask(BackupTask task, TaskObserver observer) {
+    return runTask(task, observer);
+  }
 }

@@ -1,7 +1,10 @@
 package io.regionstore.backup;
 
 import io.regionstore.protocol.BackupFile;
+import io.regionstore.protocol.BackupJobResult;
 import io.regionstore.runtime.Futures;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -14,9 +17,22 @@ public interface JobState {
 
   /**
    * Precedes the step that makes the job's effect visible. On completion, all results are durable,
-   * and no request can cancel the job.
+   * and no request can cancel the job. Later attempts find {@code plannedResult}.
    */
-  CompletableFuture<Void> beginCommit();
+  CompletableFuture<Void> beginCommit(BackupJobResult plannedResult);
+
+  default Optional<BackupJobResult> findPlannedResult() {
+    return Optional.empty();
+  }
+
+  /** Stores the number of a new backup. On completion, the job has no snapshot from before that. */
+  default CompletableFuture<Void> reserveNumber(int number) {
+    return Futures.completedVoid();
+  }
+
+  default OptionalInt findReservedNumber() {
+    return OptionalInt.empty();
+  }
 
   /** Makes later attempts restore the backup with {@code number}, even if a newer one exists. */
   default CompletableFuture<Void> pinNumber(int number) {

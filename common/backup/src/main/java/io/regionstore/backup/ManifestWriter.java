@@ -47,10 +47,10 @@ final class ManifestWriter implements Closeable {
     appendBytes(part.toByteArray());
   }
 
-  /** Fails if a manifest has the same number. */
-  void commitManifest() throws IOException {
+  /** Fails if a manifest has the same number, or another job has taken {@code lock}. */
+  void commitManifest(BackupStorage.Lock lock) throws IOException {
     appendBytes(ByteBuffer.allocate(Integer.BYTES).putInt((int) checksum.getValue()).array());
-    output.commitIfAbsent();
+    output.commitIfAbsent(lock);
   }
 
   @Override

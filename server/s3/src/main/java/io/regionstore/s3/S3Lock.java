@@ -7,6 +7,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -18,52 +19,82 @@ import software.amazon.awssdk.utils.Md5Utils;
  * conditional write. The object is empty or absent while the lock is free, and otherwise holds
  * {@code JOB_ID HOLDER_ID RENEWAL_COUNT}. No decision compares the clocks of two machines: another
  * job takes the lock after it has seen no renewal for the lease timeout.
+ *
+ * <p>A full store may accept only empty objects. The holder is then in the empty object's metadata.
+ * Other jobs take such a lock without waiting, which fences its holder as usual.
  */
 final class S3Lock implements BackupStorage.Lock {
   static final Duration LEASE_TIMEOUT = Duration.ofSeconds(60);
 
   private static final String KEY = "lock";
+  private static final String HOLDER_METADATA_KEY = "holder";
   private static final int POLLS_PER_TIMEOUT = 60;
 
   /** The entity tag of an absent object is null. */
-  private record Version(String content, @Nullable String entityTag) {}
+  private record Version(
+      String content, @Nullable String entityTag, Map<String, String> metadata) {}
 
   private final S3Bucket bucket;
   private final String jobPrefix;
   private final String holderPrefix;
 
-  /** Guarded by this object's monitor. */
+  private final Map<String, String> holderMetadata;
+
+  // Guarded by this object's monitor.
   private long renewalCount;
+  private boolean hasRenewed;
 
   private S3Lock(S3Bucket bucket, long jobId) {
     this.bucket = bucket;
     jobPrefix = "%016x ".formatted(jobId);
-    holderPrefix = jobPrefix + UUID.randomUUID() + " ";
+    String holderId = UUID.randomUUID().toString();
+    holderPrefix = jobPrefix + holderId + " ";
+    holderMetadata = Map.of(HOLDER_METADATA_KEY, holderId);
   }
 
   /** Blocks until the holder, if there is one, has released, renewed or lost its lease. */
   static S3Lock acquireLock(S3Bucket bucket, long jobId, Duration leaseTimeout)
       throws InterruptedIOException {
     var lock = new S3Lock(bucket, jobId);
-    lock.replaceVersion(lock.awaitReplaceableVersion(leaseTimeout), lock.holderPrefix + 0);
+    lock.takeVersion(lock.awaitReplaceableVersion(leaseTimeout));
+    lock.renewLease();
     return lock;
   }
 
   @Override
   public synchronized void renewLease() {
     Version version = readVersion();
-    if (!version.content.startsWith(holderPrefix)) {
+    if (version.metadata.entrySet().containsAll(holderMetadata.entrySet())) {
+      // All empty versions have one entity tag, so no conditional write could renew this one.
+      hasRenewed = true;
+      return;
+    }
+    // For the same reason, a late duplicate of the first write can follow another job's release.
+    boolean isLateDuplicate = hasRenewed && version.content.equals(holderPrefix + 0);
+    if (isLateDuplicate || !version.content.startsWith(holderPrefix)) {
       throw new StoreException(
           ErrorCode.FENCED, "another job has taken the lock of '" + bucket.location() + "'");
     }
-    replaceVersion(version, holderPrefix + ++renewalCount);
+    replaceVersion(version, holderPrefix + ++renewalCount, Map.of());
+    hasRenewed = true;
   }
 
   @Override
   public synchronized void close() {
     Version version = readVersion();
     if (version.content.startsWith(holderPrefix)) {
-      replaceVersion(version, "");
+      replaceVersion(version, "", Map.of());
+    }
+  }
+
+  private void takeVersion(Version version) {
+    try {
+      replaceVersion(version, holderPrefix + 0, Map.of());
+    } catch (StoreException failure) {
+      if (!readVersion().equals(version)) {
+        throw failure;
+      }
+      replaceVersion(version, "", holderMetadata);
     }
   }
 
@@ -102,22 +133,41 @@ final class S3Lock implements BackupStorage.Lock {
             client ->
                 client.getObjectAsBytes(
                     request -> request.bucket(bucket.getName()).key(bucket.resolveKey(KEY))))
-        .map(bytes -> new Version(bytes.asUtf8String(), bytes.response().eTag()))
-        .orElse(new Version("", null));
+        .map(
+            bytes ->
+                new Version(
+                    bytes.asUtf8String(), bytes.response().eTag(), bytes.response().metadata()))
+        .orElse(new Version("", null, Map.of()));
   }
 
   /** Throws {@code UNAVAILABLE} if the object is no longer {@code expectedVersion}. */
-  private void replaceVersion(Version expectedVersion, String content) {
+  private void replaceVersion(
+      Version expectedVersion, String content, Map<String, String> metadata) {
     byte[] bytes = content.getBytes(UTF_8);
     PutObjectRequest request =
         PutObjectRequest.builder()
             .bucket(bucket.getName())
             .key(bucket.resolveKey(KEY))
             .contentMD5(Md5Utils.md5AsBase64(bytes))
+            .metadata(metadata)
             .ifMatch(expectedVersion.entityTag)
             .ifNoneMatch(expectedVersion.entityTag == null ? "*" : null)
             .build();
-    bucket.sendRequest(
-        "PutObject", KEY, client -> client.putObject(request, RequestBody.fromBytes(bytes)));
+    boolean isAccepted =
+        bucket
+            .trySendRequest(
+                "PutObject",
+                KEY,
+                S3Bucket::isFailedCondition,
+                client -> client.putObject(request, RequestBody.fromBytes(bytes)))
+            .isPresent();
+    // After a lost response, the SDK's retry conflicts with its own first request.
+    if (!isAccepted && !readVersion().content.equals(content)) {
+      throw bucket.createError(
+          ErrorCode.UNAVAILABLE,
+          "PutObject",
+          KEY,
+          "the object has changed (HTTP status 412 or 409)");
+    }
   }
 }

@@ -63,13 +63,23 @@ final class S3ObjectWriter implements BackupStorage.ObjectWriter {
 
   @Override
   public BackupStorage.StoredObject commitObject(String preferredKey) throws IOException {
-    return new BackupStorage.StoredObject(
-        key, sizeBytes, S3Storage.normalizeEntityTag(finishUpload(/* ifNoneMatch= */ null)));
+    String entityTag;
+    if (uploadId == null) {
+      entityTag = putObject();
+    } else {
+      uploadPart();
+      entityTag = completeUpload(/* ifNoneMatch= */ null);
+    }
+    return new BackupStorage.StoredObject(key, sizeBytes, S3Storage.normalizeEntityTag(entityTag));
   }
 
+  /** Always a multipart upload, because nothing can cancel a PutObject that is in transit. */
   @Override
-  public void commitIfAbsent() throws IOException {
-    finishUpload(/* ifNoneMatch= */ "*");
+  public void commitIfAbsent(BackupStorage.Lock lock) throws IOException {
+    uploadPart();
+    // The upload exists before any later holder has the lock, so that holder aborts it.
+    lock.renewLease();
+    completeUpload(/* ifNoneMatch= */ "*");
   }
 
   @Override
@@ -80,25 +90,25 @@ final class S3ObjectWriter implements BackupStorage.ObjectWriter {
   }
 
   /** Returns the entity tag. */
-  private String finishUpload(@Nullable String ifNoneMatch) throws IOException {
-    if (uploadId == null) {
-      String digest = computeDigest();
-      return bucket.sendRequest(
-          "PutObject",
-          key,
-          client ->
-              client
-                  .putObject(
-                      request ->
-                          request
-                              .bucket(bucket.getName())
-                              .key(bucket.resolveKey(key))
-                              .contentMD5(digest)
-                              .ifNoneMatch(ifNoneMatch),
-                      createBody())
-                  .eTag());
-    }
-    uploadPart();
+  private String putObject() throws IOException {
+    String digest = computeDigest();
+    return bucket.sendRequest(
+        "PutObject",
+        key,
+        client ->
+            client
+                .putObject(
+                    request ->
+                        request
+                            .bucket(bucket.getName())
+                            .key(bucket.resolveKey(key))
+                            .contentMD5(digest),
+                    createBody())
+                .eTag());
+  }
+
+  /** Returns the entity tag. */
+  private String completeUpload(@Nullable String ifNoneMatch) {
     // The SDK detects an error in the body of a response with the status 200.
     String entityTag =
         bucket.sendRequest(

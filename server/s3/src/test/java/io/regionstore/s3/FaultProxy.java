@@ -84,16 +84,7 @@ final class FaultProxy implements AutoCloseable {
   HttpHandler forwardRequest(
       UnaryOperator<byte[]> requestMapper, UnaryOperator<byte[]> responseMapper) {
     return exchange -> {
-      var request =
-          HttpRequest.newBuilder(URI.create(targetEndpoint + exchange.getRequestURI()))
-              .header("X-Forwarded-Host", address.toString())
-              .method(
-                  exchange.getRequestMethod(),
-                  HttpRequest.BodyPublishers.ofByteArray(
-                      requestMapper.apply(exchange.getRequestBody().readAllBytes())));
-      copyHeaders(exchange.getRequestHeaders(), request::header);
-      HttpResponse<byte[]> response =
-          client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray()).join();
+      HttpResponse<byte[]> response = sendRequest(exchange, requestMapper);
       copyHeaders(response.headers().map(), exchange.getResponseHeaders()::add);
       exchange.sendResponseHeaders(
           response.statusCode(), response.body().length == 0 ? -1 : response.body().length);
@@ -104,10 +95,27 @@ final class FaultProxy implements AutoCloseable {
     };
   }
 
+  HttpHandler forwardRequestWithoutResponse() {
+    return exchange -> sendRequest(exchange, UnaryOperator.identity());
+  }
+
   @Override
   public void close() {
     server.stop(0);
     client.close();
+  }
+
+  private HttpResponse<byte[]> sendRequest(
+      HttpExchange exchange, UnaryOperator<byte[]> requestMapper) throws IOException {
+    var request =
+        HttpRequest.newBuilder(URI.create(targetEndpoint + exchange.getRequestURI()))
+            .header("X-Forwarded-Host", address.toString())
+            .method(
+                exchange.getRequestMethod(),
+                HttpRequest.BodyPublishers.ofByteArray(
+                    requestMapper.apply(exchange.getRequestBody().readAllBytes())));
+    copyHeaders(exchange.getRequestHeaders(), request::header);
+    return client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray()).join();
   }
 
   private void handleRequest(HttpExchange exchange) throws IOException {

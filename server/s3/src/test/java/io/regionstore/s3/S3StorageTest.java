@@ -1,5 +1,6 @@
 package io.regionstore.s3;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -58,10 +59,14 @@ class S3StorageTest {
   void openStorage(@TempDir Path directory) throws IOException {
     proxy = new FaultProxy(server.getEndpoint());
     credentialsFile = Files.copy(server.getCredentialsFile(), directory.resolve("credentials"));
+    storage = createStorage(proxy.getEndpoint());
+  }
+
+  private S3Storage createStorage(String endpoint) {
     var client =
         S3Clients.createClient(
-            new S3Configuration(proxy.getEndpoint(), "us-east-1", credentialsFile.toString()));
-    storage = new S3Storage(new S3Bucket(() -> client, location), Duration.ofMillis(600));
+            new S3Configuration(endpoint, "us-east-1", credentialsFile.toString()));
+    return new S3Storage(new S3Bucket(() -> client, location), Duration.ofMillis(600));
   }
 
   @AfterEach
@@ -151,6 +156,73 @@ class S3StorageTest {
 
     assertThat(readObject("manifest")).isEqualTo(SMALL);
     assertThat(countUploads()).isZero();
+  }
+
+  @Test
+  void commitFailsIfLockWasTakenBeforeUpload() throws IOException {
+    BackupStorage.Lock lock = storage.acquireLock(1);
+    storage.acquireLock(2).close();
+
+    try (var writer = storage.createObject("manifest", SMALL.length)) {
+      appendContent(writer, SMALL);
+      assertFailure(() -> writer.commitIfAbsent(lock), ErrorCode.FENCED, "has taken the lock");
+    }
+
+    assertThat(listObjects("manifest")).isEmpty();
+  }
+
+  @Test
+  void commitInTransitHasNoEffectAfterNextHolderAbortsUploads() throws IOException {
+    BackupStorage.Lock lock = storage.acquireLock(1);
+    var directStorage = createStorage(server.getEndpoint());
+    // The one request that makes the object visible, whichever kind of upload it is.
+    proxy.injectFault(
+        "PUT [^?]*manifest$|POST .*manifest.uploadId",
+        1,
+        exchange -> {
+          directStorage.acquireLock(2).close();
+          directStorage.deleteIncompleteObjects("manifest", _ -> true);
+          proxy.forwardRequest(body -> body, body -> body).handle(exchange);
+        });
+
+    try (var _ = directStorage.bucket().clientSupplier().get();
+        var writer = storage.createObject("manifest", SMALL.length)) {
+      appendContent(writer, SMALL);
+      assertFailure(() -> writer.commitIfAbsent(lock), ErrorCode.UNAVAILABLE, "NoSuchUpload");
+    }
+
+    assertThat(listObjects("manifest")).isEmpty();
+  }
+
+  @Test
+  void lockSurvivesLostResponse() throws IOException {
+    proxy.injectFault("PUT .*lock", 1, proxy.forwardRequestWithoutResponse());
+
+    storage.acquireLock(1).renewLease();
+  }
+
+  @Test
+  void lateDuplicateOfAcquisitionDoesNotReturnLock() throws IOException {
+    BackupStorage.Lock lock = storage.acquireLock(1);
+    String firstContent = new String(readObject("lock"), UTF_8).replaceFirst("[0-9]+$", "0");
+    storage.acquireLock(2).close();
+
+    writeObject("lock", firstContent.getBytes(UTF_8));
+
+    assertFailure(lock::renewLease, ErrorCode.FENCED, "has taken the lock");
+  }
+
+  @Test
+  void lockInFullStoreLastsUntilAnotherJobTakesIt() throws IOException {
+    storage.acquireLock(2).close();
+    proxy.injectFault("PUT .*lock", 1, FaultProxy.respondWithError(403, "QuotaExceeded"));
+
+    BackupStorage.Lock lock = storage.acquireLock(1);
+
+    lock.renewLease();
+    assertThat(readObject("lock")).isEmpty();
+    storage.acquireLock(2).close();
+    assertFailure(lock::renewLease, ErrorCode.FENCED, "has taken the lock");
   }
 
   @Test
@@ -270,7 +342,7 @@ class S3StorageTest {
   private void commitIfAbsent(byte[] content) throws IOException {
     try (var writer = storage.createObject("manifest", content.length)) {
       appendContent(writer, content);
-      writer.commitIfAbsent();
+      writer.commitIfAbsent(storage.acquireLock(1));
     }
   }
 

@@ -123,7 +123,7 @@ public final class DirectoryJob implements AdminCall<BackupJobResult>, JobState 
   }
 
   @Override
-  public CompletableFuture<Void> beginCommit() {
+  public CompletableFuture<Void> beginCommit(BackupJobResult plannedResult) {
     hasStartedCommit = true;
     return Futures.completedVoid();
   }

@@ -58,6 +58,7 @@ public final class BackupJobManager {
   private final BackupJobIndex jobs;
   private final LongSupplier timeMicrosSupplier;
   private final BackupJobRun.Services services;
+  private final BackupJobMemory memory;
 
   /** A run remains here after its job has ended, until its calls to the storage have returned. */
   private final Map<Long, BackupJobRun> runsByJobId = new LinkedHashMap<>();
@@ -71,6 +72,7 @@ public final class BackupJobManager {
     this.jobs = store.getState().getBackupJobs();
     this.timeMicrosSupplier = timeMicrosSupplier;
     this.services = services;
+    memory = new BackupJobMemory(term.getLoop(), term.getHeapBytes());
   }
 
   public void start(StorageProvider provider) {
@@ -220,7 +222,7 @@ public final class BackupJobManager {
       if (runsByJobId.size() < MAX_RUN_COUNT
           && !runsByJobId.containsKey(jobId)
           && runsByJobId.values().stream().noneMatch(run -> areInConflict(spec, run.getSpec()))) {
-        var run = new BackupJobRun(store, services, storageProvider, spec);
+        var run = new BackupJobRun(store, services, storageProvider, memory.new Share(), spec);
         runsByJobId.put(jobId, run);
         term.runInBackground(
             // No job acts before its row is durable.

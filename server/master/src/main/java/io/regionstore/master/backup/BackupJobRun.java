@@ -19,6 +19,7 @@ import io.regionstore.master.store.BackupJobRecord;
 import io.regionstore.master.store.MetadataEdit;
 import io.regionstore.master.store.MetadataRows;
 import io.regionstore.master.store.MetadataStore;
+import io.regionstore.master.store.SnapshotRecord;
 import io.regionstore.master.table.TableAdmin;
 import io.regionstore.master.term.MasterTerm;
 import io.regionstore.protocol.AddRestoreRegionsRequest;
@@ -43,18 +44,19 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /** The attempts of one backup job in one term, and the job's durable state. */
 public final class BackupJobRun implements JobState {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 
-  /** A job holds about 750 bytes per file, and may take a quarter of the heap. */
-  private static final int HEAP_BYTES_PER_FILE = 3_000;
+  private static final int MAX_TRIAL_ATTEMPT_COUNT = 3;
 
   /**
    * With three replicas, a file server then gets six streams, whose windows fill half its queue.
@@ -78,6 +80,7 @@ public final class BackupJobRun implements JobState {
   private final BackupJobSpec spec;
   private final long jobId;
   private final BackupRetryBudget budget;
+  private final BackupJobMemory.Share memory;
   private final BackupTaskDispatcher dispatcher;
   private final Map<FileKey, Long> resultsByFile = new HashMap<>();
   private final BackupJobCheckpoint.Builder unwrittenResults = BackupJobCheckpoint.newBuilder();
@@ -85,7 +88,12 @@ public final class BackupJobRun implements JobState {
   private long totalBytes;
 
   BackupJobRun(
-      MetadataStore store, Services services, StorageProvider storageProvider, BackupJobSpec spec) {
+      MetadataStore store,
+      Services services,
+      StorageProvider storageProvider,
+      BackupJobMemory.Share memory,
+      BackupJobSpec spec) {
+    this.memory = memory;
     this.term = store.getTerm();
     this.store = store;
     this.jobs = store.getState().getBackupJobs();
@@ -108,10 +116,13 @@ public final class BackupJobRun implements JobState {
   /** Returns the final state, with the result or the failure. */
   CompletableFuture<BackupJobStatus> runToEnd() {
     List<BackupJobCheckpoint> checkpoints = List.copyOf(jobs.getCheckpoints(jobId));
-    return term.computeInBackground(() -> loadResults(checkpoints))
+    return memory
+        .acquire(this::isCancelled)
+        .thenCompose(_ -> term.computeInBackground(() -> loadResults(checkpoints)))
         .thenCompose(
             _ ->
                 Futures.retry(term.getContext().environment(), this::allowsRetry, this::runAttempt))
+        .whenComplete((_, _) -> memory.release())
         .thenApply(
             result ->
                 BackupJobStatus.newBuilder()
@@ -146,13 +157,36 @@ public final class BackupJobRun implements JobState {
   }
 
   @Override
-  public CompletableFuture<Void> beginCommit() {
-    return updateRecord(job -> job.setIsCommitting(true));
+  public CompletableFuture<Void> beginCommit(BackupJobResult plannedResult) {
+    return updateRecord((job, _) -> job.setIsCommitting(true).setPlannedResult(plannedResult));
+  }
+
+  @Override
+  public Optional<BackupJobResult> findPlannedResult() {
+    return jobs.findJob(jobId)
+        .filter(BackupJobRecord::hasPlannedResult)
+        .map(BackupJobRecord::getPlannedResult);
+  }
+
+  @Override
+  public CompletableFuture<Void> reserveNumber(int number) {
+    return updateRecord(
+        (job, edit) -> {
+          job.setReservedNumber(number);
+          // A master of 0.4.0 took its snapshot without a reservation.
+          findSnapshot().ifPresent(snapshot -> edit.removeRow(MetadataRows.of(snapshot)));
+        });
+  }
+
+  @Override
+  public OptionalInt findReservedNumber() {
+    int number = jobs.getJob(jobId).getReservedNumber();
+    return number == 0 ? OptionalInt.empty() : OptionalInt.of(number);
   }
 
   @Override
   public CompletableFuture<Void> pinNumber(int number) {
-    return updateRecord(job -> job.getStatusBuilder().getSpecBuilder().setNumber(number));
+    return updateRecord((job, _) -> job.getStatusBuilder().getSpecBuilder().setNumber(number));
   }
 
   @Override
@@ -183,6 +217,26 @@ public final class BackupJobRun implements JobState {
   }
 
   private CompletableFuture<BackupJobResult> runAttempt() {
+    return Futures.invoke(this::runSteps)
+        .exceptionallyCompose(
+            failure -> {
+              if (Futures.unwrap(failure) instanceof BackupFailures.FileCountException
+                  && memory.tryEnlarge()) {
+                return memory.acquire(this::isCancelled).thenCompose(_ -> runAttempt());
+              }
+              return Futures.sleep(
+                      term.getLoop(), allowsRetry(failure) ? RETRY_DELAY : Duration.ZERO)
+                  .thenCompose(_ -> failedFuture(failure));
+            });
+  }
+
+  private CompletableFuture<BackupJobResult> runSteps() {
+    Optional<SnapshotHandle> loadedSnapshot = findLoadedRestore();
+    Optional<BackupJobResult> plannedResult = findPlannedResult();
+    if (loadedSnapshot.isPresent() && plannedResult.isPresent()) {
+      // The table may exist, so the outcome must not depend on the storage any longer.
+      return new Host().createTable(loadedSnapshot.get()).thenApply(_ -> plannedResult.get());
+    }
     var context =
         new JobContext(
             term.getLoop(),
@@ -192,13 +246,31 @@ public final class BackupJobRun implements JobState {
             new Host(),
             this,
             BackupTaskDispatcher.MAX_TASK_COUNT,
-            Math.toIntExact(term.getHeapBytes() / HEAP_BYTES_PER_FILE),
+            memory.getMaxFileCount(),
             term.getSetting(BackupSettings.REREAD_PERIOD));
-    return BackupJob.runAttempt(context, jobs.getJob(jobId).getStatus().getSpec())
-        .exceptionallyCompose(
-            failure ->
-                Futures.sleep(term.getLoop(), allowsRetry(failure) ? RETRY_DELAY : Duration.ZERO)
-                    .thenCompose(_ -> failedFuture(failure)));
+    return (budget.hasResponse()
+            ? Futures.completedVoid()
+            : BackupJob.probeStorage(context).thenRun(budget::recordResponse))
+        .thenCompose(_ -> BackupJob.runAttempt(context, jobs.getJob(jobId).getStatus().getSpec()));
+  }
+
+  private Optional<SnapshotRecord> findSnapshot() {
+    return store.getState().getSnapshots().getRecords().stream()
+        .filter(snapshot -> BackupJobIndex.isSnapshotOfJob(snapshot, jobId))
+        .findAny();
+  }
+
+  /** Returns the snapshot of a restore, if it has all its regions. */
+  private Optional<SnapshotHandle> findLoadedRestore() {
+    return findSnapshot()
+        .filter(
+            snapshot -> spec.getKind() == BackupJobSpec.Kind.RESTORE && !snapshot.getIsLoading())
+        .map(
+            snapshot ->
+                SnapshotHandle.newBuilder()
+                    .setSnapshotId(snapshot.getSummary().getSnapshotId())
+                    .setTableName(spec.getTableName())
+                    .build());
   }
 
   /** An overflow of a file server's queue would also drop the replicas of other tables' flushes. */
@@ -222,11 +294,10 @@ public final class BackupJobRun implements JobState {
       Futures.logFailure(failedFuture(failure), "A backup job");
     }
     BackupFailure.Builder description = BackupFailures.encodeFailure(failure).toBuilder();
-    if (BackupFailures.isRetryable(failure)) {
-      boolean isCommitting =
-          jobs.findJob(jobId).filter(BackupJobRecord::getIsCommitting).isPresent();
-      description.setCode(
-          (isCommitting ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE).getNumber());
+    if (mayHaveTakenEffect(failure)) {
+      description.setCode(ErrorCode.OUTCOME_UNKNOWN.getNumber());
+    } else if (BackupFailures.isRetryable(failure)) {
+      description.setCode(ErrorCode.UNAVAILABLE.getNumber());
     }
     return BackupJobStatus.newBuilder()
         .setState(BackupJobStatus.State.FAILED)
@@ -234,14 +305,26 @@ public final class BackupJobRun implements JobState {
         .build();
   }
 
-  private CompletableFuture<Void> updateRecord(Consumer<BackupJobRecord.Builder> change) {
+  private boolean mayHaveTakenEffect(Throwable failure) {
+    if (spec.getKind() != BackupJobSpec.Kind.RESTORE) {
+      return jobs.findJob(jobId).filter(BackupJobRecord::getIsCommitting).isPresent();
+    }
+    // A clone returns its earlier attempt's table before it rejects a name or a size.
+    ErrorCode code = StoreException.getCode(failure);
+    return findLoadedRestore().isPresent()
+        && code != ErrorCode.ALREADY_EXISTS
+        && code != ErrorCode.INVALID_ARGUMENT;
+  }
+
+  private CompletableFuture<Void> updateRecord(
+      BiConsumer<BackupJobRecord.Builder, MetadataEdit> change) {
     return store.update(
         edit -> {
           if (isCancelled()) {
             throw new CancellationException("the job has ended");
           }
           BackupJobRecord.Builder job = jobs.getJob(jobId).toBuilder();
-          change.accept(job);
+          change.accept(job, edit);
           edit.putRow(MetadataRows.of(job.build()));
           addCheckpoint(edit);
         });
@@ -298,7 +381,12 @@ public final class BackupJobRun implements JobState {
 
     @Override
     public CompletableFuture<BackupTaskResult> runTask(BackupTask task, TaskObserver observer) {
-      return dispatcher.runTask(task, observer);
+      return dispatcher.runTask(task, observer, /* maxAttemptCount= */ Integer.MAX_VALUE);
+    }
+
+    @Override
+    public CompletableFuture<BackupTaskResult> tryTask(BackupTask task, TaskObserver observer) {
+      return dispatcher.runTask(task, observer, MAX_TRIAL_ATTEMPT_COUNT);
     }
   }
 }

@@ -21,6 +21,7 @@ final class BackupRetryBudget {
 
   private final EventLoop loop;
   private final long startNanos;
+  private boolean hasResponse;
   private boolean hasReachedStorage;
   private long maxCompletedBytes;
   private int failedPeriodCount;
@@ -30,6 +31,15 @@ final class BackupRetryBudget {
   BackupRetryBudget(EventLoop loop) {
     this.loop = loop;
     startNanos = loop.getMonotonicNanos();
+  }
+
+  boolean hasResponse() {
+    return hasResponse || hasReachedStorage;
+  }
+
+  /** The endpoint is right, but the credential may still lack a right that the job needs. */
+  void recordResponse() {
+    hasResponse = true;
   }
 
   void recordStorageContact() {
@@ -57,7 +67,7 @@ final class BackupRetryBudget {
       periodStartNanos = nowNanos;
     }
     return failedPeriodCount <= MAX_FAILED_PERIOD_COUNT
-        && (hasReachedStorage || nowNanos - startNanos < FIRST_CONTACT_TIMEOUT.toNanos());
+        && (hasResponse() || nowNanos - startNanos < FIRST_CONTACT_TIMEOUT.toNanos());
   }
 
   /** Returns the last retryable failure since the job last advanced. */

@@ -47,7 +47,14 @@ final class BackupTaskDispatcher {
   private static final Duration MAX_BACKOFF = Duration.ofSeconds(16);
 
   private record PendingTask(
-      BackupTask task, TaskObserver observer, CompletableFuture<BackupTaskResult> result) {}
+      BackupTask task,
+      TaskObserver observer,
+      int remainingAttemptCount,
+      CompletableFuture<BackupTaskResult> result) {
+    PendingTask countAttempt() {
+      return new PendingTask(task, observer, remainingAttemptCount - 1, result);
+    }
+  }
 
   /** The one shard of a process that runs its tasks. */
   private static final class Worker {
@@ -88,8 +95,10 @@ final class BackupTaskDispatcher {
     this.budget = budget;
   }
 
-  CompletableFuture<BackupTaskResult> runTask(BackupTask task, TaskObserver observer) {
-    var pending = new PendingTask(task, observer, new CompletableFuture<>());
+  /** {@code maxAttemptCount} counts only the failures that a server reports. */
+  CompletableFuture<BackupTaskResult> runTask(
+      BackupTask task, TaskObserver observer, int maxAttemptCount) {
+    var pending = new PendingTask(task, observer, maxAttemptCount, new CompletableFuture<>());
     queue.add(pending);
     dispatchTasks();
     return pending.result;
@@ -151,7 +160,7 @@ final class BackupTaskDispatcher {
 
   /** One run of a task on one server. */
   private final class Attempt {
-    private final PendingTask pending;
+    private PendingTask pending;
     private final Worker worker;
     private final long attemptId = term.getContext().environment().getRandom().nextLong();
     private long reportedBytes;
@@ -197,6 +206,7 @@ final class BackupTaskDispatcher {
 
     private void handleResponse(PollBackupTaskResponse response) {
       if (response.hasFailure()) {
+        pending = pending.countAttempt();
         BackupFailure failure = response.getFailure();
         handleFailure(
             new StoreException(
@@ -216,7 +226,9 @@ final class BackupTaskDispatcher {
 
     private void handleFailure(Throwable failure) {
       reportProgress(0);
-      if (!pending.observer.isCancelled() && budget.allowsRetry(failure)) {
+      if (!pending.observer.isCancelled()
+          && budget.allowsRetry(failure)
+          && pending.remainingAttemptCount > 0) {
         LOGGER.info(
             "Repeating a task of backup job {}: {}",
             HexFormat.of().toHexDigits(spec.getJobId()),

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -23,22 +24,51 @@ import java.util.function.Predicate;
 public final class SimulatedObjectStore implements StorageProvider, BackupStorage {
   private record Content(ByteString bytes, String entityTag) {}
 
-  private final NavigableMap<String, Content> contentsByKey = new TreeMap<>();
+  /** What all clusters see. */
+  private static final class Location {
+    final NavigableMap<String, Content> contentsByKey = new TreeMap<>();
+    final Set<BackupStorage.ObjectWriter> incompleteUploads = new HashSet<>();
+    int lockGeneration;
+  }
+
   private final List<String> readKeys = new ArrayList<>();
-  private final Set<BackupStorage.ObjectWriter> incompleteUploads = new HashSet<>();
+  private final List<Runnable> lateRequests = new ArrayList<>();
+  private Location location = new Location();
   private Consumer<String> requestListener = _ -> {};
-  private int lockGeneration;
+  private Predicate<String> outageTrigger = _ -> false;
+  private boolean isDisconnected;
 
   /**
-   * {@code listener} gets "GET KEY", "LIST PREFIX" and "PUT KEY" before, and "COMMITTED KEY" and
-   * "DELETED KEY" after.
+   * {@code listener} gets "GET KEY", "LIST PREFIX", "PUT KEY", "DELETE KEY", "ABORT PREFIX" and
+   * "LOCK" before, and "COMMITTED KEY" and "DELETED KEY" after.
    */
   public void setRequestListener(Consumer<String> listener) {
     requestListener = listener;
   }
 
+  public void shareLocation(SimulatedObjectStore other) {
+    location = other.location;
+  }
+
+  /** Fails every request from the first that {@code trigger} accepts. That one stays in transit. */
+  public void disconnectAt(Predicate<String> trigger) {
+    outageTrigger = trigger;
+  }
+
+  public boolean isDisconnected() {
+    return isDisconnected;
+  }
+
+  /** Ends the outage, and applies the request in transit. */
+  public void reconnect() {
+    isDisconnected = false;
+    outageTrigger = _ -> false;
+    lateRequests.forEach(Runnable::run);
+    lateRequests.clear();
+  }
+
   public List<String> listKeys(String suffix) {
-    return contentsByKey.keySet().stream().filter(key -> key.endsWith(suffix)).toList();
+    return location.contentsByKey.keySet().stream().filter(key -> key.endsWith(suffix)).toList();
   }
 
   /** Returns the store files that were opened since the last call. */
@@ -49,22 +79,22 @@ public final class SimulatedObjectStore implements StorageProvider, BackupStorag
   }
 
   public int countIncompleteUploads() {
-    return incompleteUploads.size();
+    return location.incompleteUploads.size();
   }
 
   public ByteString getBytes(String key) {
-    return contentsByKey.get(key).bytes;
+    return location.contentsByKey.get(key).bytes;
   }
 
   public StoredObject putObject(String key, ByteString bytes) {
     String entityTag = Integer.toHexString(FileChunks.computeChecksum(bytes));
-    contentsByKey.put(key, new Content(bytes, entityTag));
+    location.contentsByKey.put(key, new Content(bytes, entityTag));
     return new StoredObject(key, bytes.size(), entityTag);
   }
 
   /** Replaces the content with zeros, and keeps the entity tag. */
   public void corruptSilently(String key) {
-    contentsByKey.compute(
+    location.contentsByKey.compute(
         key,
         (_, content) ->
             new Content(ByteString.copyFrom(new byte[content.bytes.size()]), content.entityTag));
@@ -87,8 +117,9 @@ public final class SimulatedObjectStore implements StorageProvider, BackupStorag
 
   @Override
   public void listObjects(String prefix, Consumer<StoredObject> consumer) {
-    requestListener.accept("LIST " + prefix);
-    contentsByKey
+    sendRequest("LIST " + prefix, () -> {});
+    location
+        .contentsByKey
         .subMap(prefix, prefix + "~")
         .forEach(
             (key, content) ->
@@ -97,8 +128,8 @@ public final class SimulatedObjectStore implements StorageProvider, BackupStorag
 
   @Override
   public InputStream openObject(String key) throws IOException {
-    requestListener.accept("GET " + key);
-    if (!contentsByKey.containsKey(key)) {
+    sendRequest("GET " + key, () -> {});
+    if (!location.contentsByKey.containsKey(key)) {
       throw new NoSuchFileException(key);
     }
     readKeys.add(key);
@@ -108,7 +139,7 @@ public final class SimulatedObjectStore implements StorageProvider, BackupStorag
   @Override
   public BackupStorage.ObjectWriter createObject(String key, long maxSizeBytes) {
     var upload = new Upload(key);
-    incompleteUploads.add(upload);
+    location.incompleteUploads.add(upload);
     return upload;
   }
 
@@ -117,24 +148,32 @@ public final class SimulatedObjectStore implements StorageProvider, BackupStorag
 
   @Override
   public void deleteObjects(List<String> keys) {
+    keys.stream()
+        .findFirst()
+        .ifPresent(
+            key ->
+                sendRequest("DELETE " + key, () -> keys.forEach(location.contentsByKey::remove)));
     for (String key : keys) {
-      contentsByKey.remove(key);
+      location.contentsByKey.remove(key);
       requestListener.accept("DELETED " + key);
     }
   }
 
   @Override
   public void deleteIncompleteObjects(String prefix, Predicate<String> keyFilter) {
-    incompleteUploads.clear();
+    sendRequest("ABORT " + prefix, location.incompleteUploads::clear);
+    location.incompleteUploads.clear();
   }
 
   @Override
   public BackupStorage.Lock acquireLock(long jobId) {
-    int generation = ++lockGeneration;
+    sendRequest("LOCK", () -> {});
+    int generation = ++location.lockGeneration;
     return new BackupStorage.Lock() {
       @Override
       public void renewLease() {
-        if (generation != lockGeneration) {
+        sendRequest("LOCK", () -> {});
+        if (generation != location.lockGeneration) {
           throw new StoreException(ErrorCode.FENCED, "another job has taken the lock");
         }
       }
@@ -144,9 +183,24 @@ public final class SimulatedObjectStore implements StorageProvider, BackupStorag
     };
   }
 
+  /**
+   * Throws unless the request arrives now. {@code lateEffect} runs if it arrives after an outage.
+   */
+  private void sendRequest(String request, Runnable lateEffect) {
+    requestListener.accept(request);
+    if (!isDisconnected && outageTrigger.test(request)) {
+      isDisconnected = true;
+      lateRequests.add(lateEffect);
+    }
+    if (isDisconnected) {
+      throw new StoreException(ErrorCode.UNAVAILABLE, "the request timed out");
+    }
+  }
+
   private final class Upload implements BackupStorage.ObjectWriter {
     private final String key;
     private ByteString content = ByteString.EMPTY;
+    private boolean isFenced;
 
     Upload(String key) {
       this.key = key;
@@ -159,26 +213,37 @@ public final class SimulatedObjectStore implements StorageProvider, BackupStorag
 
     @Override
     public StoredObject commitObject(String preferredKey) {
-      requestListener.accept("PUT " + key);
-      if (!incompleteUploads.remove(this)) {
-        throw new StoreException(ErrorCode.UNAVAILABLE, "NoSuchUpload");
-      }
-      StoredObject object = putObject(key, content);
+      sendRequest("PUT " + key, this::tryComplete);
+      StoredObject object =
+          tryComplete()
+              .orElseThrow(
+                  () ->
+                      new StoreException(
+                          ErrorCode.UNAVAILABLE, "NoSuchUpload or PreconditionFailed"));
       requestListener.accept("COMMITTED " + key);
       return object;
     }
 
     @Override
-    public void commitIfAbsent() {
-      if (contentsByKey.containsKey(key)) {
-        throw new StoreException(ErrorCode.UNAVAILABLE, "PreconditionFailed");
-      }
+    public void commitIfAbsent(BackupStorage.Lock lock) throws IOException {
+      lock.renewLease();
+      isFenced = true;
       commitObject(key);
+    }
+
+    /** As in S3, a small object without a fence is a single request, which no abort cancels. */
+    private Optional<StoredObject> tryComplete() {
+      boolean isAborted = !location.incompleteUploads.remove(this);
+      return isFenced && (isAborted || location.contentsByKey.containsKey(key))
+          ? Optional.empty()
+          : Optional.of(putObject(key, content));
     }
 
     @Override
     public void close() {
-      incompleteUploads.remove(this);
+      if (!isDisconnected) {
+        location.incompleteUploads.remove(this);
+      }
     }
   }
 }

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -37,8 +38,16 @@ abstract class BackupFixture {
 
   @TempDir Path directory;
 
-  final ScriptedCluster script = startCluster(1);
+  final ScriptedCluster script;
   final List<String> expectedValues = new ArrayList<>();
+
+  BackupFixture() {
+    this(Map.of());
+  }
+
+  BackupFixture(Map<String, String> extraSettings) {
+    script = startCluster(1, extraSettings);
+  }
 
   @BeforeEach
   void writeRows() {
@@ -54,20 +63,25 @@ abstract class BackupFixture {
   }
 
   static ScriptedCluster startCluster(long seed) {
-    return new ScriptedCluster(
-        seed,
-        ScriptedCluster.defineTable(),
-        Map.of(
-            "backup.destinations",
-            "s3://backups",
-            "region.flush-size",
-            "16MiB",
-            "region.log-max-size",
-            "64MiB",
-            "storage.block-cache-size",
-            "16MiB",
-            "storage.max-file-size",
-            "1GiB"));
+    return startCluster(seed, Map.of());
+  }
+
+  private static ScriptedCluster startCluster(long seed, Map<String, String> extraSettings) {
+    var settings =
+        new HashMap<>(
+            Map.of(
+                "backup.destinations",
+                "s3://backups",
+                "region.flush-size",
+                "16MiB",
+                "region.log-max-size",
+                "64MiB",
+                "storage.block-cache-size",
+                "16MiB",
+                "storage.max-file-size",
+                "1GiB"));
+    settings.putAll(extraSettings);
+    return new ScriptedCluster(seed, ScriptedCluster.defineTable(), settings);
   }
 
   BackupInfo createBackup() {

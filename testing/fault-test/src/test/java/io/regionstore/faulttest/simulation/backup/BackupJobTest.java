@@ -14,19 +14,24 @@ import io.regionstore.client.UndoMode;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
 import io.regionstore.faulttest.simulation.SimulatedObjectStore;
+import io.regionstore.protocol.BackupManifest;
 import io.regionstore.protocol.ClusterMethods;
+import io.regionstore.protocol.FileChunks;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.SimulatedProcess;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +45,15 @@ class BackupJobTest extends BackupFixture {
 
   private final SimulatedObjectStore objectStore = script.cluster.getObjectStore();
   private final AsyncAdmin admin = script.admin;
+
+  BackupJobTest() {
+    super(
+        Map.of(
+            "backup.reread-period",
+            String.valueOf(REREAD_PERIOD),
+            "master.max-heap-size",
+            "60MiB"));
+  }
 
   /** With {@link #SLOW}, two of the four files then finish before the others start. */
   @BeforeEach
@@ -171,12 +185,16 @@ class BackupJobTest extends BackupFixture {
     assertOnlyTables(TABLE);
   }
 
-  @Test
-  void failoverAfterCreationOfTableCompletesRestore() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failoverAfterCreationOfTableCompletesRestore(boolean isBackupPruned) {
     uploadBackup();
     NetworkRule openings = script.countRequests(ClusterMethods.OPEN_REGIONS);
     CompletableFuture<BackupInfo> restore = admin.restoreBackup(LOCATION, RESTORED, DEFAULT);
     script.simulation.runUntil(() -> openings.getMatchCount() > 0, Duration.ofMinutes(1));
+    if (isBackupPruned) {
+      objectStore.deleteObjects(objectStore.listKeys(""));
+    }
 
     script.cluster.getActiveMaster().getProcess().kill();
 
@@ -332,6 +350,8 @@ class BackupJobTest extends BackupFixture {
     assertThat(result.keptBackups()).extracting(BackupInfo::number).containsExactly(2);
     assertThat(objectStore.listKeys(".store")).isEqualTo(expectedKeys);
     assertThat(objectStore.listKeys(".sum")).hasSameSizeAs(expectedKeys);
+    assertThat(result.removedBackupCount()).isEqualTo(1);
+    assertThat(result.removedFileCount()).isEqualTo(4);
     assertRestorable();
   }
 
@@ -343,6 +363,99 @@ class BackupJobTest extends BackupFixture {
     assertFailure(admin.pruneBackups(LOCATION, 1, DEFAULT), ErrorCode.CORRUPTED, key);
 
     assertThat(script.await(admin.verifyBackups(LOCATION, DEFAULT.withNumber(1)))).hasSize(1);
+  }
+
+  @Test
+  void pruningRemovesNothingIfNewestBackupIsCorruptUnderItsEntityTag() {
+    String key = uploadTwoDisjointBackups().getFirst();
+    objectStore.corruptSilently(key);
+
+    assertFailure(admin.pruneBackups(LOCATION, 1, DEFAULT), ErrorCode.CORRUPTED, key);
+
+    assertThat(script.await(admin.verifyBackups(LOCATION, DEFAULT.withNumber(1)))).hasSize(1);
+  }
+
+  @Test
+  void verificationReportsThatItCannotDeleteChecksumRecord() {
+    uploadBackup();
+    objectStore.corruptSilently(objectStore.listKeys(".store").getFirst());
+    denyRequests("DELETE");
+
+    assertFailure(
+        admin.verifyBackups(LOCATION, DEFAULT),
+        ErrorCode.CORRUPTED,
+        "could not delete its checksum record");
+  }
+
+  @Test
+  void nextBackupReplacesObjectThatVerificationCannotRead() {
+    uploadBackup();
+    String key = objectStore.listKeys(".store").getFirst();
+    failRequests("GET " + key);
+    var _ = admin.verifyBackups(LOCATION, DEFAULT);
+    script.simulation.runFor(Duration.ofMinutes(1));
+    script.await(admin.cancelBackupJob(getLastJob().id()));
+
+    uploadBackup();
+
+    assertThat(objectStore.listKeys(".store")).hasSize(4).doesNotContain(key);
+    assertRestorable();
+  }
+
+  @Test
+  void pruningThatFailsAfterItsFirstDeletionHasUnknownOutcome() {
+    List<String> keys = uploadTwoDisjointBackups();
+    runOnceAtRequest(
+        "DELETED manifest",
+        () -> {
+          objectStore.deleteObjects(keys);
+          script.cluster.getActiveMaster().getProcess().kill();
+        });
+
+    assertFailure(
+        admin.pruneBackups(LOCATION, 1, DEFAULT), ErrorCode.OUTCOME_UNKNOWN, "is missing");
+  }
+
+  @Test
+  void retriesAfterOutageThatFollowsFirstResponse() {
+    failRequests("LOCK");
+    CompletableFuture<BackupInfo> backup = admin.createBackup(TABLE, LOCATION, DEFAULT);
+    script.simulation.runFor(Duration.ofMinutes(2));
+    objectStore.setRequestListener(_ -> {});
+
+    awaitSlowOperation(backup);
+    assertRestorable();
+  }
+
+  @Test
+  void jobsNearFileLimitRunOneAtATime() {
+    uploadBackup();
+    // Over half of the limit of 60 MiB / 3,000.
+    int missingFileCount = 15_000;
+    var part = BackupManifest.newBuilder();
+    for (int index = 0; index < missingFileCount; index++) {
+      part.addFilesBuilder().setFileId(index);
+    }
+    ByteString manifest = objectStore.getBytes("manifest-000001");
+    ByteString payload =
+        manifest.substring(0, manifest.size() - Integer.BYTES).concat(part.build().toByteString());
+    objectStore.putObject(
+        "manifest-000001",
+        payload.concat(
+            ByteString.copyFrom(
+                ByteBuffer.allocate(Integer.BYTES)
+                    .putInt(FileChunks.computeChecksum(payload))
+                    .array())));
+
+    var verifications =
+        Stream.generate(() -> admin.verifyBackups(LOCATION, SLOW)).limit(3).toList();
+    script.simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(script.await(admin.listBackupJobs()))
+        .filteredOn(job -> job.state() == BackupJobInfo.State.RUNNING && job.totalBytes() > 0)
+        .hasSize(1);
+    verifications.forEach(
+        verification -> assertFailure(verification, ErrorCode.CORRUPTED, missingFileCount + " of"));
   }
 
   @Test

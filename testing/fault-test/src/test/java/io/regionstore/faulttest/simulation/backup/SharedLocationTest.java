@@ -1,0 +1,175 @@
+package io.regionstore.faulttest.simulation.backup;
+
+import static io.regionstore.client.BackupOptions.DEFAULT;
+import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.regionstore.client.BackupInfo;
+import io.regionstore.client.UndoMode;
+import io.regionstore.faulttest.simulation.ScriptedCluster;
+import io.regionstore.faulttest.simulation.SimulatedObjectStore;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two clusters with default settings use one location, with outages, late requests and defects. */
+class SharedLocationTest extends BackupFixture {
+  private static final URI LOCATION = URI.create("s3://backups/table");
+  private static final List<String> OUTAGE_TRIGGERS =
+      List.of(
+          "PUT manifest",
+          "PUT files",
+          "DELETE manifest",
+          "DELETE files",
+          "LIST files",
+          "GET files");
+
+  private final ScriptedCluster standby = startCluster(2);
+  private final SimulatedObjectStore objectStore = script.cluster.getObjectStore();
+  private final SimulatedObjectStore standbyStore = standby.cluster.getObjectStore();
+
+  @BeforeEach
+  void shareLocation() {
+    standbyStore.shareLocation(objectStore);
+  }
+
+  /** The clusters run in alternate turns, and each table holds the index of its cluster's turn. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void newestBackupAlwaysRestoresAndHasLatestSnapshot(long seed) {
+    var random = new Random(seed);
+    ScriptedCluster auditor = startCluster(3);
+    auditor.cluster.getObjectStore().shareLocation(objectStore);
+    List<ScriptedCluster> clusters = List.of(script, standby);
+    script.put("turn", "0");
+    standby.put("turn", "1");
+    uploadBackup(script);
+    var jobs =
+        new ArrayList<CompletableFuture<?>>(
+            List.of(CompletableFuture.completedFuture(0), CompletableFuture.completedFuture(0)));
+    int newestTurn = 0;
+    for (int turn = 0; turn < 80; turn++) {
+      ScriptedCluster current = clusters.get(turn % 2);
+      SimulatedObjectStore store = current.cluster.getObjectStore();
+      if (!store.isDisconnected() || random.nextInt(3) == 0) {
+        store.reconnect();
+      }
+      if (jobs.get(turn % 2).isDone()) {
+        String trigger = OUTAGE_TRIGGERS.get(random.nextInt(OUTAGE_TRIGGERS.size()));
+        store.disconnectAt(request -> request.startsWith(trigger));
+        jobs.set(
+            turn % 2,
+            random.nextInt(3) == 0
+                ? current.admin.pruneBackups(LOCATION, 1, DEFAULT)
+                : current.admin.createBackup(TABLE, LOCATION, DEFAULT));
+      }
+      current.simulation.runFor(Duration.ofSeconds(4));
+      current.put("turn", String.valueOf(turn + 2));
+
+      int restoredTurn = Integer.parseInt(restoreNewestBackup(auditor).getLast());
+      // A snapshot at the end of a turn may have the value for the next one.
+      assertThat(restoredTurn).isGreaterThanOrEqualTo(newestTurn - 1);
+      newestTurn = Math.max(newestTurn, restoredTurn);
+    }
+    assertThat(newestTurn).isGreaterThan(40);
+  }
+
+  @Test
+  void resumedBackupFailsAfterLaterBackupOfOtherCluster() {
+    CompletableFuture<BackupInfo> backup = interruptBackupAt("PUT files");
+    standby.put("e", "later");
+    uploadBackup(standby);
+
+    objectStore.reconnect();
+
+    assertFailure(backup, ErrorCode.OUTCOME_UNKNOWN, "another job added backup 1");
+    assertThat(restoreNewestBackup(standby)).containsExactly("later");
+  }
+
+  @Test
+  void manifestInTransitDoesNotFollowPruningOfItsFiles() {
+    uploadBackup(standby);
+    CompletableFuture<BackupInfo> backup = interruptBackupAt("PUT manifest");
+    standby.await(standby.admin.pruneBackups(LOCATION, 7, DEFAULT));
+
+    objectStore.reconnect();
+
+    assertThat(restoreNewestBackup(standby)).isEmpty();
+    assertThat(awaitSlowOperation(backup).number()).isEqualTo(2);
+    assertThat(restoreNewestBackup(standby)).isEqualTo(expectedValues);
+  }
+
+  @Test
+  void deletionInTransitRemovesNoFileOfLaterBackupInUploadedDirectory() throws IOException {
+    script.await(script.admin.createSnapshot(TABLE, "earlier"));
+    createBackup();
+    script.await(script.admin.compactTable(TABLE));
+    createBackup();
+    for (Path path : listFiles("")) {
+      if (Files.isRegularFile(path)) {
+        objectStore.putObject(
+            directory.relativize(path).toString(), ByteString.copyFrom(Files.readAllBytes(path)));
+      }
+    }
+    standbyStore.disconnectAt(request -> request.startsWith("DELETE files"));
+    var _ = standby.admin.pruneBackups(LOCATION, 1, DEFAULT);
+    standby.simulation.runUntil(standbyStore::isDisconnected, Duration.ofMinutes(1));
+    script.await(script.admin.dropTable(TABLE, UndoMode.PURGE));
+    script.await(script.admin.cloneSnapshot("earlier", TABLE));
+    uploadBackup(script);
+
+    standbyStore.reconnect();
+
+    assertThat(restoreNewestBackup(script)).isEqualTo(expectedValues);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupReplacesDefectiveObjectWithoutVerification(boolean isReadable) {
+    uploadBackup(script);
+    String key = objectStore.listKeys(".store").getFirst();
+    objectStore.corruptSilently(key);
+    objectStore.setRequestListener(
+        request -> {
+          if (!isReadable && request.equals("GET " + key)) {
+            throw new StoreException(ErrorCode.UNAVAILABLE, "InternalError");
+          }
+        });
+
+    uploadBackup(script);
+
+    assertThat(restoreNewestBackup(script)).isEqualTo(expectedValues);
+  }
+
+  private CompletableFuture<BackupInfo> interruptBackupAt(String requestPrefix) {
+    objectStore.disconnectAt(request -> request.startsWith(requestPrefix));
+    CompletableFuture<BackupInfo> backup = script.admin.createBackup(TABLE, LOCATION, DEFAULT);
+    script.simulation.runUntil(objectStore::isDisconnected, Duration.ofMinutes(1));
+    script.simulation.runFor(Duration.ofSeconds(1));
+    return backup;
+  }
+
+  private static void uploadBackup(ScriptedCluster source) {
+    source.await(source.admin.createBackup(TABLE, LOCATION, DEFAULT));
+  }
+
+  private static List<String> restoreNewestBackup(ScriptedCluster target) {
+    target.await(target.admin.restoreBackup(LOCATION, RESTORED, DEFAULT));
+    List<String> values = target.scanValues(RESTORED);
+    target.await(target.admin.dropTable(RESTORED, UndoMode.PURGE));
+    return values;
+  }
+}
