@@ -11,6 +11,6 @@ although three failure domains had space throughout.
 
 **Cost.** During a long outage the remaining disks can fill up while undo snapshots stay. `snapshot drop` frees them.
 
-**What remains.** When fewer than three domains really have space, undo snapshots are still dropped early, as the manual says, however little that frees.
+**Later.** The eviction was [removed](undo-snapshot-is-dropped-early.md).
 
 **Test.** `UndoExpirerTest.countsSpaceOfFileServerThatIsDown` failed without the fix.

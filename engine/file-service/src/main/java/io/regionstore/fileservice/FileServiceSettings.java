@@ -23,7 +23,7 @@ public final class FileServiceSettings {
       Setting.ofSize(
           "file-server.reserved-space",
           "512MiB",
-          "The free disk space below which a file server [rejects store files](../internals/file-service.md#a-full-disk). Below four times as much, undo snapshots may be dropped.");
+          "The free disk space below which a file server [rejects store files](../internals/file-service.md#a-full-disk). Below four times as much, `check` names the undo snapshots that you could drop.");
 
   /** A deleted store file is kept for 20 s. */
   public static final Setting<Long> RECYCLED_SPACE =

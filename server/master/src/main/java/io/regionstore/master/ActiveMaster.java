@@ -77,6 +77,7 @@ final class ActiveMaster {
   final Balancer balancer;
   final TableAdmin tableAdmin;
   final SnapshotAdmin snapshotAdmin;
+  final UndoExpirer undoExpirer;
   final SnapshotLeases snapshotLeases;
   final BackupAdmin backupAdmin;
   final BackupJobManager backupJobs;
@@ -139,7 +140,7 @@ final class ActiveMaster {
         new MergeCoordinator(
             term, store, monitor, reconciler, balancer, regionAdmin, growthLimiter);
     var snapshotWriter = new SnapshotWriter(term, store, clock::estimateTimeMicros);
-    var undoExpirer = new UndoExpirer(term, store, clock, fileService);
+    undoExpirer = new UndoExpirer(term, store, clock, fileService);
     var undoSnapshots =
         new UndoSnapshots(term, store, monitor, regionAdmin, snapshotWriter, undoExpirer);
     snapshotAdmin = new SnapshotAdmin(term, store, regionAdmin, snapshotWriter);

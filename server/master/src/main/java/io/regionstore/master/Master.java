@@ -144,6 +144,7 @@ public final class Master implements Service {
                     report ->
                         report.toBuilder()
                             .addAllWarnings(master.clock.listWarnings())
+                            .addAllWarnings(master.undoExpirer.listWarnings())
                             .addAllWarnings(master.monitor.listRelayWarnings())
                             .addAllViolations(master.clock.listViolations())
                             .addAllViolations(master.growthLimiter.listViolations())

@@ -3,8 +3,8 @@ package io.regionstore.master.store;
 import io.regionstore.protocol.SnapshotSummary;
 
 /**
- * The metadata of the snapshots that the master never evicts for memory. The newest undo snapshot
- * is kept at any size, so these can exceed the snapshots' share of the heap.
+ * The metadata of the requested snapshots and the newest undo snapshot. That one is admitted at any
+ * size if it is the only one, so these can exceed the snapshots' share of the heap.
  */
 record RetainedSnapshots(long requestedBytes, long newestUndoBytes) {
   static RetainedSnapshots of(SnapshotIndex snapshots) {

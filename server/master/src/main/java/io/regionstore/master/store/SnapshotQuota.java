@@ -1,13 +1,16 @@
 package io.regionstore.master.store;
 
-import static io.regionstore.runtime.StoreException.checkArgument;
-
 import io.regionstore.master.term.MasterSettings;
 import io.regionstore.master.term.MasterTerm;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.SnapshotSummary;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
 import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Bounds the metadata of all snapshots, which the master holds in memory and loads in a failover.
@@ -28,10 +31,12 @@ public final class SnapshotQuota {
   /** The row's key, message objects and index entries. */
   private static final long REGION_OVERHEAD_BYTES = 350;
 
+  private static final int MAX_LISTED_NAME_COUNT = 5;
+
   private final SnapshotIndex snapshots;
   private final long maxBytes;
 
-  /** What backups and restores may use beyond {@link #maxBytes}, without any eviction. */
+  /** What backups and restores may use beyond {@link #maxBytes}. */
   private final long temporaryReserveBytes;
 
   public SnapshotQuota(MasterTerm term, SnapshotIndex snapshots) {
@@ -68,17 +73,31 @@ public final class SnapshotQuota {
     return cause == SnapshotSummary.Cause.BACKUP || cause == SnapshotSummary.Cause.RESTORE;
   }
 
-  /** Returns the bytes above the limit. It is negative while there is free capacity. */
-  public long computeExcessBytes() {
-    return estimateTotalBytes(snapshots)
-        - Math.min(sumBytes(SnapshotQuota::isTemporaryCause), temporaryReserveBytes)
-        - maxBytes;
+  /** Returns whether not even the snapshot of an empty table fits. */
+  public boolean isExhausted() {
+    return computeExcessBytes(SnapshotSummary.Cause.REQUEST, SNAPSHOT_OVERHEAD_BYTES) > 0;
   }
 
-  /**
-   * Throws {@code INVALID_ARGUMENT} if a snapshot of {@code regions} would exceed the limit. Undo
-   * snapshots do not count, because the {@code UndoExpirer} drops the oldest above the limit.
-   */
+  /** Returns a sentence for the operator about the undo snapshots, if there are any. */
+  public Optional<String> describeUndoSnapshots() {
+    List<SnapshotSummary> summaries =
+        snapshots.getRecords().stream()
+            .map(SnapshotRecord::getSummary)
+            .filter(summary -> isUndoCause(summary.getCause()))
+            .toList();
+    return summaries.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "The undo snapshots (%d in all, oldest first: %s) stay until they expire, or until 'regionstore snapshot drop NAME'"
+                .formatted(
+                    summaries.size(),
+                    summaries.stream()
+                        .limit(MAX_LISTED_NAME_COUNT)
+                        .map(SnapshotSummary::getName)
+                        .collect(Collectors.joining(", "))));
+  }
+
+  /** Throws {@code INVALID_ARGUMENT} if a snapshot of {@code regions} would exceed the limit. */
   public void checkCapacity(SnapshotSummary.Cause cause, Collection<RegionRecord> regions) {
     checkCapacity(
         cause, regions.size(), regions.stream().mapToLong(RegionRecord::getSerializedSize).sum());
@@ -87,16 +106,41 @@ public final class SnapshotQuota {
   /** {@code recordBytes} is the serialized size of all {@code regionCount} records. */
   public void checkCapacity(SnapshotSummary.Cause cause, int regionCount, long recordBytes) {
     long newBytes = SNAPSHOT_OVERHEAD_BYTES + regionCount * REGION_OVERHEAD_BYTES + recordBytes;
+    // The only undo snapshot may have any size, so that a table of any size can be dropped with
+    // one.
+    if (isUndoCause(cause) && sumBytes(SnapshotQuota::isUndoCause) == 0) {
+      return;
+    }
+    long excessBytes = computeExcessBytes(cause, newBytes);
+    if (excessBytes > 0) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          "the snapshots' metadata would exceed its limit of %d bytes by %d: drop a snapshot, or raise %s and the master's heap%s%s"
+              .formatted(
+                  maxBytes,
+                  excessBytes,
+                  MasterSettings.SNAPSHOT_MEMORY.key(),
+                  isUndoCause(cause)
+                      ? ", or skip the undo snapshot with --purge (UndoMode.PURGE)"
+                      : "",
+                  describeUndoSnapshots()
+                      .filter(_ -> !isTemporaryCause(cause))
+                      .map(". "::concat)
+                      .orElse("")));
+    }
+  }
+
+  /** Undo snapshots block no backup or restore. {@link TableQuota} bounds the sum of both. */
+  private long computeExcessBytes(SnapshotSummary.Cause cause, long newBytes) {
     long requestedBytes = sumBytes(other -> other == SnapshotSummary.Cause.REQUEST);
     long temporaryExcessBytes = sumBytes(SnapshotQuota::isTemporaryCause) - temporaryReserveBytes;
-    long excessBytes =
-        isTemporaryCause(cause)
-            ? newBytes + temporaryExcessBytes + Math.min(0, requestedBytes - maxBytes)
-            : newBytes + Math.max(0, temporaryExcessBytes) + requestedBytes - maxBytes;
-    checkArgument(
-        excessBytes <= 0,
-        "the snapshots' metadata would exceed its limit of %d bytes by %d: drop a snapshot, or raise %s and the master's heap"
-            .formatted(maxBytes, excessBytes, MasterSettings.SNAPSHOT_MEMORY.key()));
+    return isTemporaryCause(cause)
+        ? newBytes + temporaryExcessBytes + Math.min(0, requestedBytes - maxBytes)
+        : newBytes
+            + Math.max(0, temporaryExcessBytes)
+            + requestedBytes
+            + sumBytes(SnapshotQuota::isUndoCause)
+            - maxBytes;
   }
 
   private long sumBytes(Predicate<SnapshotSummary.Cause> causeFilter) {

@@ -62,8 +62,10 @@ public final class TableQuota {
       checkSnapshotLimit(
           cause, tableId, tableBytes + excessBytes, GrowthLimiter.SPLIT_HEAP_FRACTION);
     }
-    // Requested flushes and replays can take the tables into the snapshots' share.
-    if (tableBytes > GrowthLimiter.FLUSH_HEAP_FRACTION * heapBytes) {
+    // Requested flushes and replays can take the tables into the snapshots' share, and a backup can
+    // share it with undo snapshots.
+    if (tableBytes > GrowthLimiter.FLUSH_HEAP_FRACTION * heapBytes
+        || SnapshotQuota.isTemporaryCause(cause)) {
       checkSnapshotLimit(
           cause,
           tableId,

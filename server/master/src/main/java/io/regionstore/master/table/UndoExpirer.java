@@ -13,21 +13,16 @@ import io.regionstore.master.term.AgeTracker;
 import io.regionstore.master.term.MasterSettings;
 import io.regionstore.master.term.MasterTerm;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.slf4j.event.Level;
 
-/**
- * Drops undo snapshots when they expire, and earlier if disks or the master's memory would fill up.
- */
+/** Drops undo snapshots when they expire, and never earlier. */
 public final class UndoExpirer {
   private static final Logger LOGGER = LoggerFactory.getLogger(UndoExpirer.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
-
-  /** How long space must be low. It covers the delay of the file servers' probes. */
-  private static final Duration LOW_SPACE_DELAY = Duration.ofSeconds(2);
 
   private final MasterTerm term;
   private final MetadataStore store;
@@ -36,7 +31,6 @@ public final class UndoExpirer {
   private final FileServiceClient fileService;
   private final SnapshotQuota quota;
   private final AgeTracker agesInTerm = new AgeTracker();
-  private long nextEvictionNanos;
 
   public UndoExpirer(
       MasterTerm term, MetadataStore store, ClusterClock clock, FileServiceClient fileService) {
@@ -46,17 +40,27 @@ public final class UndoExpirer {
     this.clock = clock;
     this.fileService = fileService;
     quota = new SnapshotQuota(term, snapshots);
-    postponeEviction(Duration.ZERO);
   }
 
   public void start() {
-    term.runPeriodically(
-        POLL_INTERVAL,
-        () -> {
-          dropExpiredSnapshots();
-          evictAboveQuota();
-          evictIfSpaceIsLow();
-        });
+    term.runPeriodically(POLL_INTERVAL, this::dropExpiredSnapshots);
+  }
+
+  /** Names the undo snapshots during a shortage, because only the operator may drop them early. */
+  public List<String> listWarnings() {
+    var shortages = new ArrayList<String>();
+    if (isSpaceLow(fileService.listFileServers())) {
+      shortages.add("the file servers are low on disk space");
+    }
+    if (quota.isExhausted()) {
+      shortages.add("the snapshots' metadata has reached " + MasterSettings.SNAPSHOT_MEMORY.key());
+    }
+    return quota
+        .describeUndoSnapshots()
+        .map(
+            description ->
+                shortages.stream().map(shortage -> shortage + ". " + description).toList())
+        .orElse(List.of());
   }
 
   /** Returns the end of an undo period that starts now, or 0 while cluster time may be behind. */
@@ -109,7 +113,7 @@ public final class UndoExpirer {
             "setting the expiry of an undo snapshot");
       } else if (expiryTimeMicros <= clock.getSynchronizedTimes().erasureMicros()
           || hasOutlivedUndoPeriod(snapshot)) {
-        dropSnapshot(snapshot, Level.INFO, "it has expired");
+        dropSnapshot(snapshot);
       }
     }
   }
@@ -123,58 +127,17 @@ public final class UndoExpirer {
     return age.compareTo(term.getSetting(MasterSettings.UNDO_PERIOD)) >= 0;
   }
 
-  /** The newest stays, so that the last change of a table of any size can be undone. */
-  private void evictAboveQuota() {
-    List<SnapshotRecord> candidates = listUndoSnapshots();
-    long excessBytes = quota.computeExcessBytes();
-    for (int index = 0; index < candidates.size() - 1 && excessBytes > 0; index++) {
-      excessBytes -= SnapshotQuota.estimateSnapshotBytes(candidates.get(index));
-      dropSnapshot(
-          candidates.get(index),
-          Level.WARN,
-          "the snapshots exceed " + MasterSettings.SNAPSHOT_MEMORY.key());
-    }
-  }
-
-  /**
-   * Drops the oldest that hold half of the bytes, and then lets the garbage collector delete their
-   * files.
-   */
-  private void evictIfSpaceIsLow() {
-    List<SnapshotRecord> candidates = listUndoSnapshots();
-    if (candidates.isEmpty() || !isSpaceLow(fileService.listFileServers())) {
-      postponeEviction(Duration.ZERO);
-    } else if (term.getNowNanos() - nextEvictionNanos >= 0) {
-      long remainingBytes =
-          Math.ceilDiv(
-              candidates.stream().mapToLong(snapshot -> snapshot.getSummary().getSizeBytes()).sum(),
-              2);
-      for (int index = 0; remainingBytes > 0; index++) {
-        remainingBytes -= candidates.get(index).getSummary().getSizeBytes();
-        dropSnapshot(candidates.get(index), Level.WARN, "the file servers are low on disk space");
-      }
-      postponeEviction(term.getSetting(MasterSettings.GARBAGE_DELAY).plus(LOW_SPACE_DELAY));
-    }
-  }
-
-  private void postponeEviction(Duration extraDelay) {
-    nextEvictionNanos = term.getNowNanos() + LOW_SPACE_DELAY.plus(extraDelay).toNanos();
-  }
-
   private List<SnapshotRecord> listUndoSnapshots() {
     return snapshots.getRecords().stream()
         .filter(snapshot -> SnapshotQuota.isUndoCause(snapshot.getSummary().getCause()))
         .toList();
   }
 
-  private void dropSnapshot(SnapshotRecord snapshot, Level logLevel, String reason) {
-    LOGGER
-        .atLevel(logLevel)
-        .log(
-            "Dropping snapshot '{}' of table '{}': {}",
-            snapshot.getSummary().getName(),
-            snapshot.getSummary().getTableName(),
-            reason);
+  private void dropSnapshot(SnapshotRecord snapshot) {
+    LOGGER.info(
+        "Dropping snapshot '{}' of table '{}': it has expired",
+        snapshot.getSummary().getName(),
+        snapshot.getSummary().getTableName());
     term.runInBackground(
         store.update(edit -> edit.removeRow(MetadataRows.of(snapshot))),
         "dropping an undo snapshot");

@@ -7,6 +7,7 @@ import io.regionstore.master.store.MetadataEdit;
 import io.regionstore.master.store.MetadataRows;
 import io.regionstore.master.store.MetadataState;
 import io.regionstore.master.store.MetadataStore;
+import io.regionstore.master.store.SnapshotQuota;
 import io.regionstore.master.store.SnapshotRecord;
 import io.regionstore.master.store.SnapshotWriter;
 import io.regionstore.master.store.TableQuota;
@@ -47,6 +48,7 @@ public final class UndoSnapshots {
   private final UndoExpirer expirer;
   private final ReadSuspender suspender;
   private final TableQuota tableQuota;
+  private final SnapshotQuota quota;
 
   public UndoSnapshots(
       MasterTerm term,
@@ -64,6 +66,7 @@ public final class UndoSnapshots {
     this.expirer = expirer;
     suspender = new ReadSuspender(store, monitor);
     tableQuota = new TableQuota(term, state);
+    quota = new SnapshotQuota(term, state.getSnapshots());
   }
 
   public static boolean isReservedName(String snapshotName) {
@@ -94,6 +97,7 @@ public final class UndoSnapshots {
     PendingSchemaChange drop = mark.toBuilder().clearSuspendsReads().build();
     // A table with an unavailable region fails here, before the mark rejects any write.
     return runStep(tableId, regionAdmin::awaitTableServing)
+        .thenRun(() -> checkQuota(tableId))
         .thenCompose(_ -> store.update(edit -> setPendingSchemaChange(tableId, drop, edit)))
         .thenCompose(_ -> runStep(tableId, regionAdmin::flushRegions))
         .thenRun(
@@ -111,6 +115,7 @@ public final class UndoSnapshots {
                 writer.writeSnapshot(
                     tableId,
                     (snapshot, edit) -> {
+                      checkQuota(tableId);
                       // Commit point: the snapshot and the change take effect together.
                       addSnapshot(snapshot, drop, edit);
                       return change.apply(edit);
@@ -125,6 +130,10 @@ public final class UndoSnapshots {
         .suspendReads(tableId)
         .thenCompose(_ -> store.transact(change))
         .exceptionallyCompose(failure -> rollBackMark(tableId, failure));
+  }
+
+  private void checkQuota(long tableId) {
+    quota.checkCapacity(SnapshotSummary.Cause.DROP, state.getTableRegions(tableId));
   }
 
   private <T> CompletableFuture<T> rollBackMark(long tableId, Throwable failure) {

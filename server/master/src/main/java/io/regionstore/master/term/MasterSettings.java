@@ -81,7 +81,7 @@ public final class MasterSettings {
       Setting.ofSize(
           "master.snapshot-memory",
           "1GiB",
-          "The memory for the metadata of all snapshots, at most a quarter of the heap. Above it, old undo snapshots are dropped, and then new snapshots are rejected.");
+          "The memory for the metadata of all snapshots, at most a quarter of the heap. Above it, new snapshots are rejected, and so are changes that take an undo snapshot.");
 
   public static final Setting<Long> MAX_HEAP_SIZE =
       Setting.ofSize(

@@ -14,7 +14,8 @@ public enum OverloadCause {
   LARGE_ROWS("too many requests are waiting for the memory for large rows"),
   LOG_DELAY("the log is too slow for the request's timeout"),
   LOG_BACKLOG("the file servers are not keeping up with the log"),
-  DISK_FULL("the file servers' disks are full; see file-server.reserved-space"),
+  DISK_FULL(
+      "the file servers' disks are full; see file-server.reserved-space, and 'regionstore check' for undo snapshots that 'snapshot drop' would free"),
   MEMTABLE_MEMORY("the memtables exceed region.memtable-memory"),
   LOG_SIZE("flushes are not keeping up with region.log-max-size"),
   FILE_COUNT("the region has more than region.max-file-count files"),

@@ -77,7 +77,7 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void allowsMissingUndoSnapshotOnlyAfterFullDiskOrUndoPeriod() {
+  void allowsMissingUndoSnapshotOnlyAfterUndoPeriod() {
     Event missing = new Event.MissingUndoSnapshot(createInterval(2, 3), "table");
     Event expired =
         new Event.MissingUndoSnapshot(
@@ -88,7 +88,7 @@ class HistoryCheckerTest {
     assertThat(
             findInvariants(
                 FIRST_PUT, missing, new Event.Fault(createInterval(1, 4), "full-disk", "a")))
-        .isEmpty();
+        .containsExactly("UNDO");
     assertThat(findInvariants(FIRST_PUT, expired)).isEmpty();
   }
 

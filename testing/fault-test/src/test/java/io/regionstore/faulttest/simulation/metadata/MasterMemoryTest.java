@@ -71,15 +71,12 @@ class MasterMemoryTest {
   }
 
   @Test
-  void evictsOnlyOldestUndoSnapshotForRequestedSnapshot() {
+  void rejectsRequestedSnapshotWhileUndoSnapshotsFillQuota() {
     ScriptedCluster script = fillQuotaWithUndoSnapshots();
 
-    script.await(script.admin.createSnapshot(TABLE, "saved"));
+    script.assertRejected(script.admin.createSnapshot(TABLE, "saved"), "snapshot drop");
 
-    assertThat(listSnapshotNames(script))
-        .hasSize(10)
-        .contains("saved")
-        .containsAll(listUndoNames(2, 10));
+    assertThat(listSnapshotNames(script)).containsExactlyElementsOf(listUndoNames(1, 10));
   }
 
   @Test
@@ -156,7 +153,7 @@ class MasterMemoryTest {
     return IntStream.rangeClosed(firstId, lastId).mapToObj(id -> "undo-" + id).toList();
   }
 
-  /** Lists the snapshots after the next eviction. */
+  /** Lists the snapshots after the next search for expired ones. */
   private static List<String> listSnapshotNames(ScriptedCluster script) {
     script.simulation.runFor(Duration.ofSeconds(1));
     return script.await(script.admin.listSnapshots()).stream().map(SnapshotInfo::name).toList();

@@ -19,8 +19,10 @@ import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -129,31 +131,49 @@ class UndoTest {
   }
 
   @Test
-  void dropsUndoSnapshotBeforeDisksAreFull() {
-    script.await(script.admin.createSnapshot(TABLE, "requested"));
-    dropAndRecreateTable("value");
-    List<Node> fileServers = script.cluster.getNodes(Node.Role.FILE_SERVER);
+  void keepsUndoSnapshotThatHoldsTheMissingSpace() {
+    var value = new byte[100_000];
+    var random = new Random(1);
+    for (int index = 0; index < 60; index++) {
+      random.nextBytes(value);
+      script.put("key" + index, Base64.getEncoder().encodeToString(value));
+    }
+    script.await(script.admin.dropTable(TABLE));
+    script.simulation.runFor(Duration.ofMinutes(1));
+    assertThat(script.await(script.admin.checkCluster()).warnings()).isEmpty();
 
-    fileServers.forEach(
-        node -> node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() + (20 << 20)));
-    script.simulation.runFor(Duration.ofSeconds(10));
-    assertThat(listSnapshots()).hasSize(2);
-    fileServers.forEach(
-        node -> node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() + (12 << 20)));
-    script.simulation.runFor(Duration.ofSeconds(10));
+    script
+        .cluster
+        .getNodes(Node.Role.FILE_SERVER)
+        .forEach(
+            node -> node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() + (15 << 20)));
+    script.simulation.runFor(Duration.ofMinutes(1));
 
-    assertThat(listSnapshots()).extracting(SnapshotInfo::name).containsExactly("requested");
-    new GarbageInspector(script.cluster).awaitGarbageDrained();
+    assertThat(script.await(script.admin.checkCluster()).warnings())
+        .singleElement()
+        .asString()
+        .contains("low on disk space", "undo-1", "snapshot drop");
+    script.await(script.admin.undropTable(TABLE));
+    assertThat(script.scanValues(TABLE)).hasSize(60);
   }
 
   @Test
-  void dropsOldestUndoSnapshotsAboveQuota() {
-    IntStream.range(0, 5).forEach(_ -> dropAndRecreateTable("value"));
-    script.simulation.runFor(Duration.ofSeconds(1));
+  void rejectsChangesAboveQuotaAndKeepsUndoSnapshots() {
+    IntStream.range(0, 3).forEach(_ -> dropAndRecreateTable("value"));
 
+    script.assertRejected(script.admin.dropTable(TABLE), "undo-1, undo-2, undo-3");
+    script.assertRejected(alterTable(new TableChange.DropFamily(FAMILY)), "--purge");
+
+    script.put("a", "accepted");
+    assertThat(script.await(script.admin.checkCluster()).warnings())
+        .singleElement()
+        .asString()
+        .contains("master.snapshot-memory", "undo-1", "snapshot drop");
+    script.await(script.admin.dropSnapshot("undo-2"));
+    script.await(script.admin.dropTable(TABLE));
     assertThat(listSnapshots())
         .extracting(SnapshotInfo::name)
-        .containsExactly("undo-3", "undo-4", "undo-5");
+        .containsExactly("undo-1", "undo-3", "undo-4");
   }
 
   @Test
