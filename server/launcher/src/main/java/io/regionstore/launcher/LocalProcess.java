@@ -42,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>A process id counts only while that process's command line has a marker that is derived from
- * this directory's path. So neither a reused id nor a copied directory leads to another process.
+ * this directory's path or, after a rename, while it has a marker and works in this directory. So
+ * neither a reused id nor a copied directory leads to another process.
  */
 final class LocalProcess {
   /** A process that this JVM launched, and where its output starts in the log file. */
@@ -111,9 +112,18 @@ final class LocalProcess {
     if (launch != null && launch.child().isAlive()) {
       return Optional.of(launch.child().toHandle());
     }
-    return readPid()
-        .flatMap(ProcessHandle::of)
-        .filter(handle -> handle.info().commandLine().orElse("").contains(marker));
+    return readPid().flatMap(ProcessHandle::of).filter(this::belongsToDirectory);
+  }
+
+  private boolean belongsToDirectory(ProcessHandle handle) {
+    String commandLine = handle.info().commandLine().orElse("");
+    try {
+      return commandLine.contains(marker)
+          || (commandLine.contains("-D" + MARKER_PROPERTY + "=")
+              && Files.isSameFile(Path.of("/proc/" + handle.pid(), "cwd"), directory));
+    } catch (IOException hasExitedOrIsForeign) {
+      return false;
+    }
   }
 
   void checkPortsAreFree() {

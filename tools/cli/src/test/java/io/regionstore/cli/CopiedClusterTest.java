@@ -45,6 +45,29 @@ class CopiedClusterTest {
     assertThat(scanKeys(original)).containsExactly("common", "original");
   }
 
+  @Test
+  void stopsRenamedClusterButNotItsCopy() throws IOException {
+    Path directory = originalDirectory.resolve("cluster");
+    TestCluster cluster = startCluster(directory);
+    ProcessHandle master = cluster.getHandle("master-1");
+    Files.copy(
+        directory.resolve("cluster.properties"), copyDirectory.resolve("cluster.properties"));
+    Files.copy(
+        directory.resolve("master-1/server.pid"),
+        Files.createDirectory(copyDirectory.resolve("master-1")).resolve("server.pid"));
+    Path renamedDirectory = Files.move(directory, originalDirectory.resolve("renamed"));
+
+    try {
+      assertThat(CommandResult.execute("cluster stop --directory " + copyDirectory).errors())
+          .contains("Stopped 0 processes");
+      CommandResult.execute("cluster stop --directory " + renamedDirectory).expectSuccess();
+
+      assertThat(master.info().commandLine()).isEmpty();
+    } finally {
+      Files.move(renamedDirectory, directory);
+    }
+  }
+
   private TestCluster startCluster(Path directory) {
     clusters.add(new TestCluster(directory, OPTIONS));
     return clusters.getLast();
