@@ -43,7 +43,7 @@ final class PartitionWriter implements DataWriter<InternalRow> {
     this.keyCodec = keyCodec;
     this.defaultTimestampMicros = defaultTimestampMicros;
     allowsAnyTimestamp = options.allowsAnyTimestamp();
-    client = options.createClient();
+    client = options.connectTaskClient();
     writer =
         client
             .getTable(options.tableName())

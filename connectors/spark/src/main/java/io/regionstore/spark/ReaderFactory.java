@@ -31,7 +31,7 @@ record ReaderFactory(
 
   @Override
   public PartitionReader<InternalRow> createReader(InputPartition partition) {
-    RegionStoreClient client = options.createClient();
+    RegionStoreClient client = options.connectTaskClient();
     try {
       Table table = client.getTable(options.tableName());
       List<Range> ranges = ((TableScan.Partition) partition).ranges();

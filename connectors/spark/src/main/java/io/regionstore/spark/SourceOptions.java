@@ -2,10 +2,12 @@ package io.regionstore.spark;
 
 import io.regionstore.client.ClientOptions;
 import io.regionstore.client.RegionStoreClient;
+import io.regionstore.client.RequestRefusedException;
 import io.regionstore.rpc.Credential;
 import java.io.Serializable;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,8 @@ record SourceOptions(
 
   /** Every task connects, also while its executor is overloaded or collecting garbage. */
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration RECONNECT_INTERVAL = Duration.ofMillis(200);
 
   static SourceOptions parseOptions(CaseInsensitiveStringMap properties) {
     String layout = properties.getOrDefault("layout", "columns");
@@ -48,6 +52,31 @@ record SourceOptions(
                 credentialDirectory == null
                     ? null
                     : Credential.load(Path.of(credentialDirectory))));
+  }
+
+  /**
+   * Returns a client that has reached the cluster. A new client fails at once while its seeds
+   * restart, and Spark repeats a failed task without a delay. The driver has validated the seeds.
+   */
+  RegionStoreClient connectTaskClient() {
+    RegionStoreClient client = createClient();
+    long deadlineNanos = System.nanoTime() + OPERATION_TIMEOUT.toNanos();
+    try {
+      while (true) {
+        try {
+          client.getAdmin().lookUpTable(tableName);
+          return client;
+        } catch (RequestRefusedException unavailable) {
+          if (System.nanoTime() - deadlineNanos >= 0 || Thread.currentThread().isInterrupted()) {
+            throw unavailable;
+          }
+          LockSupport.parkNanos(RECONNECT_INTERVAL.toNanos());
+        }
+      }
+    } catch (RuntimeException failure) {
+      client.close();
+      throw failure;
+    }
   }
 
   private static String getRequiredOption(CaseInsensitiveStringMap properties, String name) {

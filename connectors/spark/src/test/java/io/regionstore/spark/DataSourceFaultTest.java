@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.launcher.ClusterOptions;
+import io.regionstore.launcher.ProcessStatus;
+import io.regionstore.launcher.Role;
 import io.regionstore.launcher.Signal;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -75,6 +77,28 @@ class DataSourceFaultTest extends SparkFixture {
       assertThat(rows.get(index).<String>getAs("value"))
           .isEqualTo(expectedKey.repeat(VALUE_REPEAT_COUNT));
     }
+  }
+
+  @Test
+  void startsTaskWhileItsOnlySeedRestarts() throws IOException {
+    createTable("restarted", "b").put("c", FAMILY, "value", "1");
+    client.getTable("restarted").put("a", FAMILY, "value", "1");
+    ProcessStatus seed =
+        cluster.listProcesses().stream()
+            .filter(process -> process.role() == Role.MASTER)
+            .findFirst()
+            .orElseThrow();
+    faultsByKey.put(
+        "a",
+        () -> {
+          cluster.signalProcess(seed.name(), Signal.KILL);
+          cluster.startProcess(seed.name());
+        });
+    // One task reads both regions in turn, and connects for each.
+    Dataset<Row> rows = createReader("restarted").option("seeds", seed.address().toString()).load();
+
+    assertThat(injectFaults(rows).coalesce(1).collectAsList()).hasSize(2);
+    assertThat(faultsByKey).isEmpty();
   }
 
   private static Dataset<Row> injectFaults(Dataset<Row> rows) {
