@@ -1,5 +1,6 @@
 package io.regionstore.client;
 
+import io.regionstore.client.internal.write.BufferedBulkWriter;
 import io.regionstore.protocol.ChangeCursor;
 import io.regionstore.protocol.ReplicaSource;
 import io.regionstore.rpc.RpcMethod;
@@ -7,13 +8,18 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * What the command line needs of a client beyond {@link RegionStoreClient}. It is no API for
- * applications, and may change in any release.
+ * What the command line and the connectors need of a client beyond {@link RegionStoreClient}. It is
+ * no API for applications, and may change in any release.
  */
 public interface OperatorClient extends RegionStoreClient {
   /** {@code client} must come from a factory method of {@link RegionStoreClient}. */
   static OperatorClient fromClient(RegionStoreClient client) {
     return (OperatorClient) client;
+  }
+
+  /** Ends the retries of the rows in {@code writer}, and completes once each has an outcome. */
+  static CompletableFuture<Void> cancelAndFlush(BulkWriter writer) {
+    return ((BufferedBulkWriter) writer).cancelAndFlush();
   }
 
   /** Calls a read-only {@code method} of any master or region server, with retries, and blocks. */

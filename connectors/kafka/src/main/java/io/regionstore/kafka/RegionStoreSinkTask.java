@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes records asynchronously, and commits an offset only after all rows before it are
- * acknowledged, and all invalid records before it are in the dead letter topic. No call blocks for
- * long: with a full buffer, the task pauses its partitions, so its consumer stays in the group
- * during an outage of any length.
+ * acknowledged, and all invalid records before it are in the dead letter topic. Only a revocation
+ * blocks for long, for at most one operation timeout. With a full buffer, the task pauses its
+ * partitions, so its consumer stays in the group during an outage of any length.
  */
 public final class RegionStoreSinkTask extends SinkTask {
   private static final Duration CAPACITY_TIMEOUT = Duration.ofSeconds(1);

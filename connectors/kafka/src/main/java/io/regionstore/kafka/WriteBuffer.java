@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.regionstore.client.BulkWriter;
 import io.regionstore.client.InvalidRequestException;
+import io.regionstore.client.OperatorClient;
 import io.regionstore.client.RegionStoreException;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Table;
@@ -151,9 +152,17 @@ final class WriteBuffer {
     return offsets;
   }
 
-  /** The rows of {@code partitions} are not sent again, but count until their writes complete. */
+  /**
+   * The rows of {@code partitions} are not sent again. Returns once their attempts have ended,
+   * since a late one would replace what the next owner writes with the same key and timestamp. That
+   * cancels the other rows too, which {@link #handleFailures} then resends.
+   */
   void revokePartitions(Collection<TopicPartition> partitions) {
     rows.forEach(row -> row.isRevoked |= partitions.contains(row.getPartition()));
+    if (rows.stream().anyMatch(row -> row.isRevoked && row.writeIndex >= completedWriteCount)) {
+      OperatorClient.cancelAndFlush(writer).join();
+      completedWriteCount = startedWriteCount;
+    }
   }
 
   private void resendRowsIfDue(RegionStoreException failure) {

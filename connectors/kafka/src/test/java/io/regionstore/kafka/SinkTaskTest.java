@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.regionstore.client.Cell;
 import io.regionstore.client.OperatorClient;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.ReplicationEndpoint;
+import io.regionstore.client.RowMutation;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.launcher.ClusterOptions;
 import io.regionstore.launcher.LocalCluster;
@@ -31,6 +33,7 @@ import org.apache.kafka.connect.sink.SinkTaskContext;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -225,6 +228,53 @@ class SinkTaskTest {
         List.of(createRecord(PARTITION, 0, "van-1", TIME_MILLIS, 1)), "read-only replica");
 
     assertThat(getCommittableOffset(1)).isZero();
+  }
+
+  /** The next owner may already have written a later record with the same key and timestamp. */
+  @Test
+  void writesNoRowAfterRevocation() throws IOException {
+    properties.put(SinkConfig.OPERATION_TIMEOUT, "120000");
+    startTask();
+    task.put(List.of(createRecord(PARTITION, 0, "assigned", TIME_MILLIS, 1)));
+    await().pollInSameThread().until(() -> getCommittableOffset(1) == 1);
+
+    cluster.stop();
+    try {
+      task.put(List.of(createRecord(PARTITION, 1, "reassigned", TIME_MILLIS, 1)));
+      task.close(assignedPartitions);
+    } finally {
+      cluster.start(new ClusterOptions());
+    }
+    // The buffer is in order, so this commit follows the outcome of the revoked row.
+    task.open(assignedPartitions);
+    task.put(List.of(createRecord(PARTITION, 2, "later", TIME_MILLIS, 1)));
+    await()
+        .pollInSameThread()
+        .until(
+            () -> {
+              task.put(List.of());
+              return getCommittableOffset(3) == 3;
+            });
+
+    assertThat(client.getTable(NAME).get("reassigned#" + TIME_MILLIS)).isEmpty();
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void keepsLaterRecordOfNextOwnerAfterPauseOfWorker() {
+    String key = "paused#" + TIME_MILLIS;
+    startTask();
+    client
+        .getTable(NAME)
+        .mutate(RowMutation.create(key).setCell(Readings.FAMILY, "rpm", TIME_MILLIS * 1000, "2"));
+
+    // The worker resumes with a record that it had polled before it lost the partition.
+    task.put(List.of(createRecord(PARTITION, 0, "paused", TIME_MILLIS, 1)));
+    await().pollInSameThread().until(() -> getCommittableOffset(1) == 1);
+
+    assertThat(client.getTable(NAME).get(key).orElseThrow().getCells())
+        .map(Cell::getValueAsString)
+        .containsExactly("1");
   }
 
   @Test

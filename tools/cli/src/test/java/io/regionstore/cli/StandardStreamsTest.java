@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -45,6 +46,17 @@ class StandardStreamsTest {
     assertThat(status).isEqualTo("141\n");
     assertThat(runShell(command + " | cat")).contains("van-7");
     assertThat(runShell(command + " | cat")).isEmpty();
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void repeatsChangesThatConsumerReadBeforeItFailed() throws Exception {
+    createTableWithChange("failed");
+    String command = formatCommand("changes failed --token-file token");
+
+    runShell(command + " | (cat >/dev/null; exit 1)");
+
+    assertThat(runShell(command)).isEmpty();
   }
 
   @Test

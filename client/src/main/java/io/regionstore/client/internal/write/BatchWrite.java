@@ -33,9 +33,9 @@ public final class BatchWrite implements OutcomeListener {
   public static CompletableFuture<BatchResult> start(
       TableWriter writer, List<MutationSnapshot> mutations, CallerScope scope) {
     var batch = new BatchWrite(mutations.size());
-    var sequencer = new RowSequencer(writer, batch, scope, /* outlastsBacklog= */ false);
+    var sequencer = new RowSequencer(writer, batch, /* outlastsBacklog= */ false);
     for (int index = 0; index < mutations.size(); index++) {
-      sequencer.add(mutations.get(index), index);
+      sequencer.add(mutations.get(index), index, scope);
     }
     batch.completeIfFinished();
     return batch.result;

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,8 @@ public final class BufferedBulkWriter implements BulkWriter {
   // Confined to the event loop.
   private final RowSequencer sequencer;
   private final Deque<Flush> flushes = new ArrayDeque<>();
+  private AtomicBoolean cancellation = new AtomicBoolean();
+  private CallerScope scope = CallerScope.UNLIMITED.withCancellation(cancellation::get);
   private long startedCount;
   private long finishedCount;
 
@@ -75,9 +78,7 @@ public final class BufferedBulkWriter implements BulkWriter {
     this.caller = caller;
     this.maxBufferedBytes = maxBufferedBytes;
     this.failureListener = failureListener;
-    this.sequencer =
-        new RowSequencer(
-            writer, this::handleOutcome, CallerScope.UNLIMITED, /* outlastsBacklog= */ true);
+    this.sequencer = new RowSequencer(writer, this::handleOutcome, /* outlastsBacklog= */ true);
   }
 
   @Override
@@ -123,11 +124,23 @@ public final class BufferedBulkWriter implements BulkWriter {
 
   @Override
   public CompletableFuture<Void> flushAsync() {
+    return scheduleFlush(/* cancelsRows= */ false);
+  }
+
+  /**
+   * As {@link #flushAsync}, but first ends the retries of the mutations that were added before this
+   * call. Those that are not acknowledged fail.
+   */
+  public CompletableFuture<Void> cancelAndFlush() {
+    return scheduleFlush(/* cancelsRows= */ true);
+  }
+
+  private CompletableFuture<Void> scheduleFlush(boolean cancelsRows) {
     var result = new CompletableFuture<Void>();
     synchronized (lock) {
       // Later mutations go to a task that runs after this one, so the flush does not wait for them.
       incomingMutations = new ArrayList<>();
-      if (context.tryExecute(() -> startFlush(result))) {
+      if (context.tryExecute(() -> startFlush(result, cancelsRows))) {
         return result;
       }
       if (bufferedBytes > 0) {
@@ -165,10 +178,15 @@ public final class BufferedBulkWriter implements BulkWriter {
       // Ends additions to mutations. If this replaces a newer list, that one has its own task.
       incomingMutations = new ArrayList<>();
     }
-    mutations.forEach(mutation -> sequencer.add(mutation, startedCount++));
+    mutations.forEach(mutation -> sequencer.add(mutation, startedCount++, scope));
   }
 
-  private void startFlush(CompletableFuture<Void> result) {
+  private void startFlush(CompletableFuture<Void> result, boolean cancelsRows) {
+    if (cancelsRows) {
+      cancellation.set(true);
+      cancellation = new AtomicBoolean();
+      scope = CallerScope.UNLIMITED.withCancellation(cancellation::get);
+    }
     flushes.add(new Flush(startedCount, startedCount - finishedCount, result));
     completeFinishedFlushes();
   }

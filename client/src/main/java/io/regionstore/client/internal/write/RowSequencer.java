@@ -33,7 +33,6 @@ final class RowSequencer implements OutcomeListener {
 
   private final TableWriter writer;
   private final OutcomeListener listener;
-  private final CallerScope scope;
   private final Map<ByteBuffer, RowWrite> lastWritesByKey = new HashMap<>();
 
   /** When the attempts with an unknown outcome expire, in the order of their failures. */
@@ -49,15 +48,13 @@ final class RowSequencer implements OutcomeListener {
    * @param outlastsBacklog whether a row that expires in a backlog starts again, provided that a
    *     rate limit or an acknowledgement during its timeout shows that the table is merely slow
    */
-  RowSequencer(
-      TableWriter writer, OutcomeListener listener, CallerScope scope, boolean outlastsBacklog) {
+  RowSequencer(TableWriter writer, OutcomeListener listener, boolean outlastsBacklog) {
     this.outlastsBacklog = outlastsBacklog;
     this.writer = writer;
     this.listener = listener;
-    this.scope = scope;
   }
 
-  void add(MutationSnapshot mutation, long index) {
+  void add(MutationSnapshot mutation, long index, CallerScope scope) {
     RowWrite write = writer.createWrite(mutation, index, this, scope);
     RowWrite predecessor = lastWritesByKey.put(ByteBuffer.wrap(write.key), write);
     if (predecessor == null) {
