@@ -38,6 +38,7 @@ public final class FakeCluster {
       new LinkedHashMap<>();
   TableSchema schema = TableSchema.newBuilder().setTableId(1).setName(TABLE_NAME).build();
   String masterAddress = "";
+  long clusterId;
   long discardedTimeNanos;
   int lookupCount;
   int repeatedOperationCount;

@@ -93,6 +93,7 @@ public final class FakeServer {
     var response =
         LocateResponse.newBuilder()
             .setSchema(cluster.schema)
+            .setClusterId(cluster.clusterId)
             .setUptimeMicros(cluster.getUptimeMicros());
     IntStream.iterate(first, index -> index >= 0 && index < regions.size(), index -> index + step)
         .limit(request.getMaxLocationCount())

@@ -3,6 +3,8 @@ package io.regionstore.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.regionstore.protocol.AdminMethods;
+import io.regionstore.protocol.TableList;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.ConnectTimeoutException;
 import io.regionstore.rpc.RpcMethod;
@@ -12,8 +14,11 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -51,13 +56,72 @@ class HandshakeFailureTest extends SimulatedClientTest {
   @ValueSource(strings = {"server0", "server1"})
   void usesOtherSeedIfOneHasExpiredCertificate(String expiredHost) {
     cluster.moveRegion("row", 2);
-    startClientWithHandshake(
-        (server, _) ->
-            server.host().equals(expiredHost)
-                ? Futures.fail(ErrorCode.UNAUTHENTICATED, "expired")
-                : Futures.completedVoid());
+    startClientWithExpiredHosts(Set.of(expiredHost));
 
     assertThat(await(table.get("row"))).isEmpty();
+  }
+
+  @Test
+  void leavesCachedOwnerWhoseCertificateHasExpired() {
+    var expiredHosts = new HashSet<String>();
+    startClientWithExpiredHosts(expiredHosts);
+    await(putValue("row", "first"));
+
+    expiredHosts.add("server0");
+    var write = putValue("row", "second");
+    runForMillis(6_000);
+    cluster.moveRegion("row", 2);
+
+    awaitWithinMillis(write, 2_000);
+    assertThat(cluster.listValues("row")).containsExactly("first", "second");
+  }
+
+  @Test
+  void awaitsSuccessorOfMasterWhoseCertificateHasExpired() {
+    cluster.masterAddress = "server0:1";
+    cluster.servers.get(1).serve(AdminMethods.LIST_TABLES, _ -> TableList.getDefaultInstance());
+    startClientWithExpiredHosts(Set.of("server0"));
+
+    var tables = client.getAsyncAdmin().listTables();
+    runForMillis(6_000);
+    cluster.masterAddress = "server1:1";
+
+    assertThat(awaitWithinMillis(tables, 2_000)).isEmpty();
+  }
+
+  @Test
+  void outlastsOutageOfAllServersButOneWithExpiredCertificate() {
+    cluster.moveRegion("row", 2);
+    var isDown = new AtomicBoolean();
+    startClientWithHandshake(
+        (server, _) ->
+            server.host().equals("server0")
+                ? Futures.fail(ErrorCode.UNAUTHENTICATED, "expired")
+                : isDown.get()
+                    ? Futures.fail(ErrorCode.CONNECTION_REFUSED, "down")
+                    : Futures.completedVoid());
+    await(putValue("row", "first"));
+
+    isDown.set(true);
+    var write = putValue("row", "second");
+    runForMillis(6_000);
+    isDown.set(false);
+
+    awaitWithinMillis(write, 2_000);
+    assertThat(cluster.listValues("row")).containsExactly("first", "second");
+  }
+
+  @Test
+  void reportsOwnExpiredCertificateAtOnce() {
+    var expiredHosts = new HashSet<String>();
+    startClientWithExpiredHosts(expiredHosts);
+    await(putValue("row", "first"));
+
+    expiredHosts.addAll(List.of("server0", "server1", "server2"));
+
+    assertThatThrownBy(() -> awaitWithinMillis(putValue("row", "second"), 200))
+        .extracting(StoreException::getCode)
+        .isEqualTo(ErrorCode.UNAUTHENTICATED);
   }
 
   @Test
@@ -67,6 +131,14 @@ class HandshakeFailureTest extends SimulatedClientTest {
     assertThatThrownBy(() -> awaitWithinMillis(table.get("row"), 50))
         .extracting(StoreException::getCode)
         .isEqualTo(ErrorCode.UNAUTHENTICATED);
+  }
+
+  private void startClientWithExpiredHosts(Set<String> expiredHosts) {
+    startClientWithHandshake(
+        (server, _) ->
+            expiredHosts.contains(server.host())
+                ? Futures.fail(ErrorCode.UNAUTHENTICATED, "expired")
+                : Futures.completedVoid());
   }
 
   private CompletableFuture<Void> failAfterTimeout(Duration timeout) {

@@ -1,10 +1,15 @@
 package io.regionstore.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Rejection;
+import io.regionstore.protocol.WriteResponse;
+import io.regionstore.rpc.CurrentCaller;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -13,6 +18,23 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LookupTest extends SimulatedClientTest {
+  @Test
+  void fetchesClusterIdAfterUpgradeOfServersThatHadNone() {
+    await(putValue("row", "first"));
+    cluster.clusterId = 7;
+    firstServer.serve(
+        DataMethods.WRITE,
+        _ -> {
+          StoreException.checkArgument(
+              CurrentCaller.getCaller().clusterId() == cluster.clusterId,
+              "the request has no cluster id");
+          return WriteResponse.getDefaultInstance();
+        });
+
+    assertThatCode(() -> awaitWithinMillis(putValue("row", "second"), 100))
+        .doesNotThrowAnyException();
+  }
+
   @Test
   void coalescesLookupsAndNeedsNoneAfterSplitOrMove() {
     IntStream.range(1, 100).forEach(index -> cluster.splitRegion(formatKey(index * 5)));

@@ -37,6 +37,7 @@ public final class PolicyClient implements AutoCloseable {
   /** Switches to the next seed only after an attempt that certainly had no effect. */
   private <Q, R> R callAnySeed(RpcMethod<Q, R> method, Q request) {
     var failureMessages = new ArrayList<String>();
+    ErrorCode finalCode = ErrorCode.UNAVAILABLE;
     for (Address seed : seeds) {
       try {
         return Futures.invokeOn(
@@ -46,14 +47,17 @@ public final class PolicyClient implements AutoCloseable {
       } catch (CompletionException failure) {
         ErrorCode code = StoreException.getCode(failure);
         String message = String.valueOf(Futures.unwrap(failure).getMessage());
-        if (code != ErrorCode.UNAVAILABLE && code != ErrorCode.CONNECTION_REFUSED) {
+        // The certificate that fails a handshake may be that of this seed alone.
+        if (code == ErrorCode.UNAUTHENTICATED) {
+          finalCode = code;
+        } else if (code != ErrorCode.UNAVAILABLE && code != ErrorCode.CONNECTION_REFUSED) {
           throw new StoreException(code, message, failure);
         }
         failureMessages.add(message);
       }
     }
     throw new StoreException(
-        ErrorCode.UNAVAILABLE, "no server is available: " + String.join("; ", failureMessages));
+        finalCode, "no server is available: " + String.join("; ", failureMessages));
   }
 
   @Override

@@ -50,7 +50,7 @@ final class TransferRetryBudget {
       firstFailureNanos = lastFailureNanos;
       outageCount++;
     }
-    return Failures.isRetryable(failure)
+    return Failures.isFailureOfServer(failure)
         && !context.isClosed()
         && (failureCount < MIN_ATTEMPT_COUNT
             || context.timing.getElapsedNanos(firstFailureNanos)

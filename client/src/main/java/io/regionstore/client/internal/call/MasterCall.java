@@ -257,7 +257,7 @@ public final class MasterCall<Q, R> implements AdminCall<R> {
     awaitedMasters.remove(master);
     isAmbiguous |= Failures.isAmbiguous(code);
     retryCause = Failures.getMessage(failure);
-    if (!Failures.isRetryable(failure)) {
+    if (!Failures.isFailureOfServer(failure)) {
       fail(code, retryCause);
     } else if (measureUnavailableNanos(master, code)
         >= context.options.operationTimeout().toNanos()) {

@@ -33,6 +33,14 @@ public final class Failures {
     return Futures.isTransient(failure) || StoreException.getCode(failure) == ErrorCode.FENCED;
   }
 
+  /**
+   * As {@link #isRetryable}, for the failure of a call to one server. Its certificate or clock can
+   * fail a handshake, so only a call to any of several servers reports that as final.
+   */
+  public static boolean isFailureOfServer(Throwable failure) {
+    return isRetryable(failure) || StoreException.getCode(failure) == ErrorCode.UNAUTHENTICATED;
+  }
+
   /** Returns whether the cluster rejects the client's credential or its rights. */
   public static boolean isDenial(ErrorCode code) {
     return code == ErrorCode.PERMISSION_DENIED || code == ErrorCode.UNAUTHENTICATED;

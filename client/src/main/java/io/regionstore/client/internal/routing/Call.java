@@ -34,6 +34,9 @@ public final class Call<O extends Operation> {
 
   boolean isSent;
 
+  /** Whether the client knew its cluster's id when it sent the call. */
+  boolean hasClusterId;
+
   /** The used bytes of its {@link SendWindow} when the call was sent, its own included. */
   long windowBytesAtSend;
 

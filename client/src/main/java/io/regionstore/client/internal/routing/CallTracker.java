@@ -162,6 +162,7 @@ public final class CallTracker {
           }
           Q request = requestEncoder.apply(call.operations);
           call.isSent = true;
+          call.hasClusterId = context.transport.hasClusterId();
           long sentNanos = context.loop.getMonotonicNanos();
           Duration timeout =
               context.timing.getAttemptTimeout(

@@ -26,6 +26,7 @@ final class HedgedCall<R> extends HedgedRequest<Address, R> {
   private final Function<Address, CompletableFuture<R>> sender;
   private final Consumer<Address> unresponsiveServerListener;
   private long retryEndNanos;
+  private boolean isFirstContact;
 
   HedgedCall(
       EventLoop loop,
@@ -39,8 +40,9 @@ final class HedgedCall<R> extends HedgedRequest<Address, R> {
   }
 
   /** Fails with a server's definite error, or with {@code UNAVAILABLE} and every server's error. */
-  CompletableFuture<R> start(Duration retryWindow) {
-    retryEndNanos = loop.getMonotonicNanos() + retryWindow.toNanos();
+  CompletableFuture<R> start(Duration retryWindow, boolean isFirstContact) {
+    this.isFirstContact = isFirstContact;
+    retryEndNanos = loop.getMonotonicNanos() + (isFirstContact ? 0 : retryWindow.toNanos());
     return start();
   }
 
@@ -78,10 +80,14 @@ final class HedgedCall<R> extends HedgedRequest<Address, R> {
 
   @Override
   protected StoreException combineFailures(Map<Address, Throwable> failuresByServer) {
-    for (Throwable failure : failuresByServer.values()) {
-      if (StoreException.getCode(failure) == ErrorCode.UNAUTHENTICATED) {
-        return new StoreException(ErrorCode.UNAUTHENTICATED, Failures.getMessage(failure));
-      }
+    List<Throwable> authenticationFailures =
+        failuresByServer.values().stream()
+            .filter(failure -> StoreException.getCode(failure) == ErrorCode.UNAUTHENTICATED)
+            .toList();
+    // One server's expired certificate must not make the outage of the others a final failure.
+    if (authenticationFailures.size() > (isFirstContact ? 0 : failuresByServer.size() / 2)) {
+      return new StoreException(
+          ErrorCode.UNAUTHENTICATED, Failures.getMessage(authenticationFailures.get(0)));
     }
     var messages = new ArrayList<String>();
     failuresByServer.forEach(

@@ -83,7 +83,9 @@ public final class RetryPolicy {
     String cause = Failures.getMessage(failure);
     if (StoreException.hasReason(failure, ErrorReason.REQUEST_EXPIRED)) {
       router.unreachableServers.recordResponse(call.server);
-    } else if (code == ErrorCode.CONNECTION_REFUSED || code == ErrorCode.UNAVAILABLE) {
+    } else if (code == ErrorCode.CONNECTION_REFUSED
+        || code == ErrorCode.UNAVAILABLE
+        || code == ErrorCode.UNAUTHENTICATED) {
       router.unreachableServers.recordFailure(call.server, cause);
     }
     long nowNanos = context.loop.getMonotonicNanos();
@@ -96,8 +98,12 @@ public final class RetryPolicy {
       operation.wasOverloaded = false;
       boolean mayBeFailureOfOtherRead = operation.wasCoalesced && call.operations.size() > 1;
       // Only a lookup can tell whether the table is gone or just unknown to this server.
-      if (Failures.isRetryable(failure) || code == ErrorCode.NOT_FOUND || mayBeFailureOfOtherRead) {
+      if (Failures.isFailureOfServer(failure)
+          || code == ErrorCode.NOT_FOUND
+          || mayBeFailureOfOtherRead) {
         relocate(operation, call.server);
+      } else if (code == ErrorCode.INVALID_ARGUMENT && mayNeedClusterId(call, operation)) {
+        router.locator.awaitLookup(operation);
       } else {
         router.fail(operation, code, cause);
       }
@@ -114,6 +120,14 @@ public final class RetryPolicy {
         schema == null || schema.getMessage().hasReplicaSource()
             ? new InvalidRequestException(message)
             : InvalidRequestException.createForRow(message));
+  }
+
+  /**
+   * Servers of 0.2.0 send no cluster id, and require one once they are upgraded. A lookup has it.
+   */
+  private boolean mayNeedClusterId(Call<?> call, Operation operation) {
+    return !call.hasClusterId
+        && (context.transport.hasClusterId() || !router.locator.isSchemaCurrentFor(operation));
   }
 
   private void awaitClockConfirmation(Operation operation, Rejection rejection, String message) {

@@ -135,7 +135,7 @@ public final class ServerDirectory {
     return callAnyServer(lookupServers, method, request)
         .exceptionallyCompose(
             failure ->
-                StoreException.getCode(failure) == ErrorCode.UNAVAILABLE
+                Failures.isFailureOfServer(failure)
                     ? callAnyServer(options.seeds(), method, request)
                     : CompletableFuture.failedFuture(failure));
   }
@@ -209,7 +209,7 @@ public final class ServerDirectory {
                 .toList(),
             timedSender,
             this::demoteServer)
-        .start(hasReachedCluster ? CALL_TIMEOUT : Duration.ZERO);
+        .start(CALL_TIMEOUT, /* isFirstContact= */ !hasReachedCluster);
   }
 
   /** Waits for all of {@code timeout}, although the transport ends a connect earlier. */
