@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.nio.charset.CharsetEncoder;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.Date;
 import java.util.Map;
 import org.apache.kafka.connect.data.SchemaAndValue;
 import org.apache.kafka.connect.data.Time;
+import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.json.JsonConverter;
 
 /** Encodes a field as text, except for bytes, which stay unchanged. Not thread-safe. */
@@ -19,6 +21,7 @@ final class ValueEncoder {
   private static final DateTimeFormatter TIMESTAMP_FORMAT =
       DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSX");
 
+  private final CharsetEncoder textEncoder = UTF_8.newEncoder();
   private final JsonConverter jsonConverter = new JsonConverter();
 
   ValueEncoder() {
@@ -40,6 +43,9 @@ final class ValueEncoder {
       return bytes;
     }
     if (value instanceof String || value instanceof Boolean) {
+      if (!textEncoder.canEncode(value.toString())) {
+        throw new DataException("a text has an unpaired surrogate, which UTF-8 cannot represent");
+      }
       return value.toString().getBytes(UTF_8);
     }
     if (value instanceof Number number) {

@@ -53,6 +53,7 @@ class RecordMapperTest {
       {"id":"","n":1,"v":1}     | the key field 'id' is empty
       {"id":"a#b","n":1,"v":1}  | separates the parts of a key
       {"id":"a","n":1,"v":null} | no value for any column
+      {"id":"\\ud83d","n":1,"v":1} | unpaired surrogate
       """)
   void rejectsInvalidRecord(String json, String expectedMessage) {
     var mapper = new RecordMapper(createConfig(Map.of(SinkConfig.KEY_FIELDS, "id,n")));

@@ -7,6 +7,7 @@ import io.regionstore.rpc.Credential;
 import java.io.Serializable;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,23 @@ record SourceOptions(
         properties.get("family"),
         layout.equals("cells"),
         properties.getBoolean("allowAnyTimestamp", false));
+  }
+
+  /** Throws if a statement's {@code properties} change an option, which would have no effect. */
+  void checkUnchanged(CaseInsensitiveStringMap properties) {
+    var merged = new HashMap<String, String>();
+    merged.put("seeds", seeds);
+    merged.put("table", tableName);
+    merged.put("credential", credentialDirectory);
+    merged.put("family", family);
+    merged.put("layout", hasCellLayout ? "cells" : "columns");
+    merged.put("allowanytimestamp", Boolean.toString(allowsAnyTimestamp));
+    merged.putAll(properties);
+    if (!parseOptions(new CaseInsensitiveStringMap(merged)).equals(this)) {
+      throw new IllegalArgumentException(
+          "a statement cannot change the options of the table '%s'. Define another table with them"
+              .formatted(tableName));
+    }
   }
 
   RegionStoreClient createClient() {

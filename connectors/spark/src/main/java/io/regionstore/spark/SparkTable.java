@@ -50,11 +50,13 @@ final class SparkTable implements SupportsRead, SupportsWrite {
 
   @Override
   public ScanBuilder newScanBuilder(CaseInsensitiveStringMap scanOptions) {
+    options.checkUnchanged(scanOptions);
     return new TableScanBuilder(options, schema, layout);
   }
 
   @Override
   public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
+    options.checkUnchanged(info.options());
     return new WriteBuilder() {
       @Override
       public Write build() {

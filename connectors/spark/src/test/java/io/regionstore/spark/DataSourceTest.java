@@ -295,6 +295,24 @@ class DataSourceTest extends SparkFixture {
   }
 
   @Test
+  void rejectsStatementThatNamesAnotherTable() {
+    Table table = createTable("declared");
+    createTable("other");
+    spark.sql(
+        "CREATE TABLE declared (key STRING, q STRING) USING regionstore OPTIONS (seeds '%s', table 'declared')"
+            .formatted(cluster.formatSeeds()));
+
+    for (String statement :
+        List.of(
+            "INSERT INTO declared WITH (table='other') VALUES ('k', 'v')",
+            "SELECT * FROM declared WITH (table='other')")) {
+      assertThatThrownBy(() -> spark.sql(statement).collectAsList())
+          .hasMessageContaining("cannot change the options");
+    }
+    assertThat(table.get("k")).isEmpty();
+  }
+
+  @Test
   void prunesCellLayout() {
     Dataset<Row> cells = createReader(SPARSE_TABLE).option("layout", "cells").load();
     assertThat(

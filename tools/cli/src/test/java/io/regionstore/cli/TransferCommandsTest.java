@@ -31,6 +31,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -224,6 +225,19 @@ class TransferCommandsTest {
         .contains("line 3 is probably in nanoseconds");
 
     assertThat(cluster.execute("export deliberate-copy").expectSuccess()).isEqualTo(expectedExport);
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void writesNoCellOfExportedCsvRowWithBadRecord() throws IOException {
+    cluster.execute("table create partial --family f").expectSuccess();
+    String firstRecord = EXPORT_HEADER + "a,f,q,1,v\n";
+
+    CommandResult result =
+        cluster.execute("import partial " + writeFile(firstRecord + "a,absent,q,1,v\n"));
+
+    assertThat(result.exitStatus()).isEqualTo(1);
+    assertThat(cluster.execute("export partial").expectSuccess()).isEqualTo(firstRecord);
   }
 
   @Test

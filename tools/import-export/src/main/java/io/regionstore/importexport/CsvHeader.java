@@ -95,6 +95,14 @@ record CsvHeader(
                             && names.get(index).equals(formatPositionalName(index))));
   }
 
+  /** Returns whether {@code fields} has the names of this header, but in another order. */
+  boolean isReorderedBy(List<String> fields) {
+    return fields.size() == names.size()
+        && names.stream()
+            .allMatch(name -> fields.stream().anyMatch(field -> isSameName(field, name)))
+        && !isRepeatedBy(fields);
+  }
+
   /** Behind a byte order mark, the parser takes quotes for text. */
   private static boolean isSameName(String field, String name) {
     return field.startsWith("\uFEFF")

@@ -51,12 +51,29 @@ final class CsvInput {
 
   private boolean hasSkippedIndexValue;
 
+  /** The number of fields up to the last column that has a name. */
+  private final int namedFieldCount;
+
+  /**
+   * The fewest fields of a complete record that has been read, and the first such record's line.
+   */
+  private int minFieldCount = Integer.MAX_VALUE;
+
+  private long minFieldCountLineNumber;
+
+  /** The first record that was taken as complete, with its number of fields. */
+  private long firstLineNumber;
+
+  private int firstFieldCount;
+
   private record ValueColumn(int index, ColumnMapping.Column column) {}
 
   private CsvInput(ColumnMapping mapping, CsvHeader header) {
     this.mapping = mapping;
     this.header = header;
     this.indexColumnCount = (int) header.names().stream().takeWhile(String::isEmpty).count();
+    this.namedFieldCount =
+        (int) header.names().reversed().stream().dropWhile(String::isEmpty).count();
     Function<String, ColumnMapping.Column> resolver = mapping.createColumnResolver();
     for (int index = 0; index < header.names().size(); index++) {
       String name = header.names().get(index);
@@ -163,9 +180,11 @@ final class CsvInput {
     CsvRecord lastRecord = null;
     try (CsvReader<CsvRecord> reader = createReader(input)) {
       for (CsvRecord record : reader) {
+        countFields(record);
         if (!submitRecord(lastRecord, consumer)) {
           return;
         }
+        checkRecordSequence(record);
         lastRecord = record;
       }
     } catch (CsvParseException exception) {
@@ -181,6 +200,35 @@ final class CsvInput {
       handleUnterminatedRecord(lastRecord, consumer);
     } else {
       submitRecord(lastRecord, consumer);
+    }
+  }
+
+  private void countFields(CsvRecord record) {
+    int fieldCount = record.getFieldCount();
+    if (fieldCount >= namedFieldCount
+        && fieldCount < minFieldCount
+        && !record.getFields().stream().allMatch(String::isBlank)) {
+      minFieldCount = fieldCount;
+      minFieldCountLineNumber = getLineNumber(record);
+    }
+  }
+
+  /** Throws if {@code record} shows that the records before or after it have other columns. */
+  private void checkRecordSequence(CsvRecord record) {
+    if (firstFieldCount > minFieldCount) {
+      throw new IllegalArgumentException(
+          "line %d has %d fields, but the records from line %d on were read with %d. An unquoted delimiter may have shifted their values, so check them. Nothing from line %d on was imported"
+              .formatted(
+                  minFieldCountLineNumber,
+                  minFieldCount,
+                  firstLineNumber,
+                  firstFieldCount,
+                  getLineNumber(record)));
+    }
+    if (header.isReorderedBy(record.getFields())) {
+      throw new IllegalArgumentException(
+          "line %d is a header with the columns in another order. Nothing from there on was imported: import that part as a file of its own"
+              .formatted(getLineNumber(record)));
     }
   }
 
@@ -233,6 +281,16 @@ final class CsvInput {
 
   private InputRow parseRecord(long lineNumber, List<String> fields) {
     checkShape(fields);
+    // An empty surplus field may be the last column, which an unquoted delimiter has shifted.
+    if (fields.size() > minFieldCount) {
+      throw new IllegalArgumentException(
+          "it has %d fields, and line %d has %d. Quote a value that contains the delimiter, or remove the surplus delimiter"
+              .formatted(fields.size(), minFieldCountLineNumber, minFieldCount));
+    }
+    if (firstFieldCount == 0) {
+      firstLineNumber = lineNumber;
+      firstFieldCount = fields.size();
+    }
     Function<String, String> getField = name -> fields.get(requireNonNull(indexesByName.get(name)));
     if (mapping.isExported()) {
       return new InputRow(

@@ -113,6 +113,36 @@ class ImporterTest {
   }
 
   @Test
+  void stopsAtHeaderWithAnotherColumnOrder() {
+    assertThatThrownBy(() -> readColumns("van,speed,fuel\nv1,1,2\nvan,fuel,speed\nv2,3,4\n", "van"))
+        .hasMessageContaining("line 3 is a header with the columns in another order");
+    assertThat(rows).containsExactly("v1 speed=1 fuel=2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "van,speed,note;v1,1,;v2,12,5,;v3,3,| 3",
+        "van,speed,note;v2,12,5,;v1,1,;v3,3,| 2",
+        "van,speed,note;v1,1,,;v3,3,,;v2,12,5,,| 4",
+        "van,speed,note,;v1,1,;v2,12,5,;v3,3,| 3"
+      })
+  void rejectsShiftedRecordWhoseLastColumnIsEmpty(String lines, int expectedLineNumber)
+      throws IOException {
+    readColumns(lines.replace(';', '\n') + "\n", "van");
+
+    assertThat(rows).containsExactly("v1 speed=1 note=", "v3 speed=3 note=");
+    assertThat(messages).singleElement().asString().startsWith(expectedLineNumber + ": it has ");
+  }
+
+  @Test
+  void reportsLeadingRecordsThatProveToHaveSurplusField() {
+    assertThatThrownBy(() -> readColumns("van,speed,note\nv1,1,5,\nv2,2,5,\nv3,3,\n", "van"))
+        .hasMessageContaining("the records from line 2 on were read with 4");
+  }
+
+  @Test
   void rejectsEscapedSeparatorInAKeyColumn() {
     var mapping =
         new ColumnMapping(
