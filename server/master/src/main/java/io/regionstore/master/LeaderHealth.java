@@ -108,14 +108,7 @@ final class LeaderHealth {
         && 2 * monitor.listAssignableServers().size() > monitor.listJoinedServers().size()) {
       return Optional.of("its log is stalled while other logs progress");
     }
-    // After a restart, the only joined servers are incarnations that no longer exist.
-    Duration extension =
-        monitor.isClusterStarting() || monitor.getReplayPeriod().isBulkTakeoverActive()
-            ? getRecoveryExtension()
-            : Duration.ZERO;
-    return monitor.areAllServersUnresponsive(extension)
-        ? Optional.of("it reaches no region server")
-        : Optional.empty();
+    return Optional.empty();
   }
 
   private boolean isLogWaiting() {

@@ -2,6 +2,7 @@ package io.regionstore.master;
 
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.client.FileServiceClient;
+import io.regionstore.master.membership.ConnectivitySurvey;
 import io.regionstore.master.membership.FailoverProbes;
 import io.regionstore.master.membership.FailureDetector;
 import io.regionstore.master.store.ServerList;
@@ -11,6 +12,7 @@ import io.regionstore.metadata.MasterRegistry;
 import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.MasterRecord;
+import io.regionstore.protocol.ServerConnectivity;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
@@ -18,14 +20,24 @@ import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A standby's probes of the leader of one term. The leader has failed when it refuses a probe's
- * connection, or the {@link FailureDetector} finds so while the file servers respond: a standby
- * that is itself cut off would depose a healthy leader and then fail to activate. A standby with an
- * invalid certificate cannot open connections, so it counts only a refusal. Any other also succeeds
- * a leader that requests it.
+ * A standby's probes of the leader of one term. A standby's own failed calls never end a term,
+ * because the fault may be its own. It succeeds a leader that
+ *
+ * <ul>
+ *   <li>holds no term, or requests a successor,
+ *   <li>has just stopped responding, to this standby and to a region server,
+ *   <li>responds neither directly nor through the {@link WatchRelay}, or
+ *   <li>is connected with under half as many region servers as this standby is.
+ * </ul>
+ *
+ * <p>The second case is only a shortcut for the third. It needs an earlier direct response, so it
+ * cannot recur while a partition lasts. Unless the leader has exited or resigned, the standby must
+ * also reach the file servers and have a valid certificate, or else it would fail to activate.
  */
 final class LeaderWatch {
   /** A master is busiest just after its activation, and is then most easily taken for dead. */
@@ -35,6 +47,9 @@ final class LeaderWatch {
 
   /** A standby that is cut off finds all servers silent, and each costs it a pass over them all. */
   private static final int MAX_SILENT_SERVERS_PER_ROUND = 32;
+
+  /** A leader that has answered a relayed probe gets as long as a blocked event loop does. */
+  private static final int RELAYED_TIMEOUT_FACTOR = 3;
 
   /** The standby that watches. */
   interface Listener {
@@ -48,6 +63,9 @@ final class LeaderWatch {
     void handleSilentServer(Address address);
 
     Duration getResponseTimeout();
+
+    /** Returns the last term that the leader's process is known to have claimed. */
+    long getLeaderTerm();
 
     boolean hasValidCertificate();
 
@@ -63,14 +81,23 @@ final class LeaderWatch {
   private final Duration probeInterval;
   private final CompletableFuture<FailoverProbes> failed = new CompletableFuture<>();
 
+  private final ConnectivitySurvey survey;
+
+  private WatchRelay.Caller relay;
+
+  /** The last response, direct or relayed. */
+  private ClusterInfo leaderInfo = ClusterInfo.getDefaultInstance();
+
   private CompletableFuture<?> coordinatorCheck = Futures.completedVoid();
   private long activeResponseCount;
   private int silentServerCount;
-  private boolean isLeaderWaitingForFileServers;
+  private int betterConnectedRoundCount;
   private boolean hasReachedCoordinators;
   private boolean isClusterBusy;
-  private boolean hasRejectedProbe;
-  private boolean needsSuccessor;
+  private boolean hasDirectResponse;
+  private boolean holdsNoTerm;
+  private boolean isRefusing;
+  private boolean isRefusalConfirmed;
 
   private LeaderWatch(
       ProcessContext context,
@@ -83,6 +110,8 @@ final class LeaderWatch {
     this.listener = listener;
     loop = context.environment().getEventLoop();
     probeInterval = context.settings().get(MasterSettings.HEARTBEAT_INTERVAL);
+    survey = new ConnectivitySurvey(context);
+    relay = new WatchRelay.Caller(context.coordinationStore());
     detector = probes.getDetector();
     detector.setListener(new DetectorListener());
   }
@@ -105,10 +134,15 @@ final class LeaderWatch {
     if (failed.isDone()) {
       return;
     }
-    if (detector.isUnusuallyLate(leaderAddress) || needsSuccessor || hasRejectedProbe) {
+    if (isRefusing || detector.isSuspect(leaderAddress)) {
+      relay.pollResponse(createRequest());
+      relay.findLastResponse().ifPresent(response -> leaderInfo = response);
+    }
+    compareConnectivity();
+    if (detector.isUnusuallyLate(leaderAddress) || isSuccessorDue() || holdsNoTerm || isRefusing) {
       probeOtherProcesses();
       reportIfFailed();
-    } else if (isLeaderWaitingForFileServers) {
+    } else if (leaderInfo.getIsWaitingForFileServers()) {
       probes.probeFileServers();
       var _ = readMasterRecord().thenRun(() -> hasReachedCoordinators = true);
     } else {
@@ -122,13 +156,35 @@ final class LeaderWatch {
     sendWatchRequest();
   }
 
+  /** With a factor of two, a term cannot pass back and forth between similar masters. */
+  private void compareConnectivity() {
+    ServerConnectivity connectivity = leaderInfo.getServerConnectivity();
+    List<Address> addresses = connectivity.getAddressesList().stream().map(Address::parse).toList();
+    survey.surveyServers(addresses);
+    boolean isBetterConnected =
+        addresses.stream().filter(survey::isConnected).count()
+            > 2L * connectivity.getConnectedCount();
+    betterConnectedRoundCount = isBetterConnected ? betterConnectedRoundCount + 1 : 0;
+  }
+
+  private boolean isSuccessorDue() {
+    Duration minLead = ConnectivitySurvey.WINDOW.plusMillis(leaderInfo.getTimeoutExtensionMillis());
+    return listener.hasValidCertificate()
+        && (leaderInfo.getNeedsSuccessor()
+            || probeInterval.multipliedBy(betterConnectedRoundCount).compareTo(minLead) > 0);
+  }
+
+  private WatchRequest createRequest() {
+    return WatchRequest.newBuilder()
+        .addAllOperationalFileServerNames(probes.listReachedFileServerNames())
+        .setHasReachedCoordinators(hasReachedCoordinators)
+        .setComparesConnectivity(true)
+        .build();
+  }
+
   private void sendWatchRequest() {
     detector.expectResponse(leaderAddress);
-    WatchRequest request =
-        WatchRequest.newBuilder()
-            .addAllOperationalFileServerNames(probes.listReachedFileServerNames())
-            .setHasReachedCoordinators(hasReachedCoordinators)
-            .build();
+    WatchRequest request = createRequest();
     hasReachedCoordinators = false;
     Futures.handleOutcome(
         callLeader(MasterElection.WATCH_MASTER, request),
@@ -157,13 +213,16 @@ final class LeaderWatch {
             .clearIsWaitingForFileServers()
             .clearTimeoutExtensionMillis()
             .clearNeedsSuccessor()
+            .clearServerConnectivity()
             .build(),
         isActive && activeResponseCount >= STABLE_TERM_DURATION.dividedBy(probeInterval));
     detector.recordResponse(
         leaderAddress, Duration.ofMillis(clusterInfo.getTimeoutExtensionMillis()));
-    isLeaderWaitingForFileServers = clusterInfo.getIsWaitingForFileServers();
-    needsSuccessor = clusterInfo.getNeedsSuccessor() && listener.hasValidCertificate();
-    if (needsSuccessor) {
+    leaderInfo = clusterInfo;
+    hasDirectResponse = true;
+    isRefusing = false;
+    relay = new WatchRelay.Caller(context.coordinationStore());
+    if (isSuccessorDue()) {
       probeOtherProcesses();
     }
   }
@@ -175,11 +234,24 @@ final class LeaderWatch {
 
   private void processFailure(Throwable failure) {
     ErrorCode code = StoreException.getCode(failure);
-    if (code == ErrorCode.CONNECTION_REFUSED || code == ErrorCode.NOT_FOUND) {
-      hasRejectedProbe = true;
+    if (code == ErrorCode.NOT_FOUND) {
+      holdsNoTerm = true;
       listener.handleRejection();
       reportIfFailed();
+    } else if (code == ErrorCode.CONNECTION_REFUSED && !failed.isDone()) {
+      isRefusing = true;
+      listener.handleRejection();
+      if (acceptsWitnesses()) {
+        Futures.logFailure(
+            detector.confirmRefusal(leaderAddress).thenAccept(this::processConfirmation),
+            "confirming the refusal of " + leaderAddress);
+      }
     }
+  }
+
+  private void processConfirmation(boolean isConfirmed) {
+    isRefusalConfirmed |= isConfirmed;
+    reportIfFailed();
   }
 
   /**
@@ -204,20 +276,45 @@ final class LeaderWatch {
   }
 
   private boolean hasLeaderFailed() {
-    long timeoutFactor =
-        listener
-            .getResponseTimeout()
-            .dividedBy(context.settings().get(MasterSettings.FAILURE_TIMEOUT));
-    return hasRejectedProbe
-        || ((detector.findFailure(leaderAddress, (double) timeoutFactor).isPresent()
-                || needsSuccessor)
-            && listener.hasValidCertificate()
-            && probes.canReachFileServers());
+    if (holdsNoTerm
+        || relay.hasTermEnded(listener.getLeaderTerm())
+        || (isRefusing && (isRefusalConfirmed || isRelayUnanswered()))) {
+      return true;
+    }
+    long timeoutFactor = listener.getResponseTimeout().dividedBy(getFailureTimeout());
+    boolean isSilent =
+        detector.findFailure(leaderAddress, (double) timeoutFactor).isPresent()
+            && (isRelayUnanswered()
+                || (acceptsWitnesses() && detector.isSilenceConfirmed(leaderAddress)));
+    return (isSilent || isSuccessorDue())
+        && listener.hasValidCertificate()
+        && probes.canReachFileServers();
+  }
+
+  /** A relayed response shows that the leader has outlived its link to this standby. */
+  private boolean acceptsWitnesses() {
+    return hasDirectResponse && relay.findLastResponse().isEmpty();
+  }
+
+  private boolean isRelayUnanswered() {
+    Duration timeout =
+        relay.findLastResponse().isPresent()
+            ? getFailureTimeout()
+                .multipliedBy(RELAYED_TIMEOUT_FACTOR)
+                .plusMillis(leaderInfo.getTimeoutExtensionMillis())
+            : getFailureTimeout().plus(WatchRelay.POLL_INTERVAL);
+    return probeInterval
+            .multipliedBy(relay.getUnansweredPollCount())
+            .compareTo(Collections.max(List.of(timeout, listener.getResponseTimeout())))
+        >= 0;
+  }
+
+  private Duration getFailureTimeout() {
+    return context.settings().get(MasterSettings.FAILURE_TIMEOUT);
   }
 
   private <Q, R> CompletableFuture<R> callLeader(RpcMethod<Q, R> method, Q request) {
-    Duration timeout = context.settings().get(MasterSettings.FAILURE_TIMEOUT);
-    return context.transport().call(leaderAddress, method, request, timeout);
+    return context.transport().call(leaderAddress, method, request, getFailureTimeout());
   }
 
   private final class DetectorListener implements FailureDetector.Listener {

@@ -7,6 +7,7 @@ import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.FileService;
 import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.master.membership.FailoverProbes;
+import io.regionstore.master.membership.LeaderConnectivity;
 import io.regionstore.master.recovery.EarlyRecovery;
 import io.regionstore.master.standby.MetadataFollower;
 import io.regionstore.master.store.ServerList;
@@ -43,7 +44,7 @@ import org.slf4j.LoggerFactory;
  * fenced or superseded, or when it is unhealthy and a standby may do better. Two rules stop
  * flapping when the standby is no better: a process resigns as unhealthy at most once per {@link
  * #RESIGNATION_COOLDOWN}, and it doubles its timeout after each of its terms until a leader is
- * stable.
+ * stable, in case that each activation overloads its master.
  *
  * <p>A leader that is stopped first asks a standby to succeed it, and commits until it is fenced.
  * It rejects probes meanwhile, so no split, merge or move takes a range offline during the
@@ -83,6 +84,9 @@ final class MasterElection {
   private static final int PROGRESSING_ACTIVATION_FACTOR = 10;
 
   private static final int MAX_TIMEOUT_DOUBLINGS = 6;
+
+  /** A dead leader must be replaced well within the clients' timeout of 30 s. */
+  private static final int MAX_RESPONSE_TIMEOUT_DOUBLINGS = 3;
 
   /**
    * Certificates that were issued together expire within this time, and the term then continues.
@@ -267,6 +271,10 @@ final class MasterElection {
     if (role instanceof Standby || role instanceof Stopped) {
       return Futures.fail(ErrorCode.NOT_FOUND, context.name() + " holds no term");
     }
+    return completedFuture(createProbeResponse(request));
+  }
+
+  private ClusterInfo createProbeResponse(WatchRequest request) {
     lastWatchedNanos = loop.getMonotonicNanos();
     if (hasValidCertificate.getAsBoolean()) {
       lastValidCertificateNanos = lastWatchedNanos;
@@ -276,12 +284,15 @@ final class MasterElection {
       master.health.recordStandbyReport(request);
       response.setIsWaitingForFileServers(master.health.isWaitingForFileServers());
       response.setTimeoutExtensionMillis((int) master.health.getTimeoutExtension().toMillis());
+      LeaderConnectivity connectivity = master.monitor.getConnectivity();
+      connectivity.findReport().ifPresent(response::setServerConnectivity);
       response.setNeedsSuccessor(
           isHandingOver
+              || (connectivity.isCutOff() && !request.getComparesConnectivity())
               || (hasElapsed(lastValidCertificateNanos, INVALID_CERTIFICATE_TIMEOUT)
                   && master.monitor.canServeWithNewConnections()));
     }
-    return completedFuture(response.build());
+    return response.build();
   }
 
   /** Waits for the newest leader to fail, tries to succeed it, and holds the term until it ends. */
@@ -302,20 +313,17 @@ final class MasterElection {
   /** The term inherits the standby's file service, and so need not discover the file servers. */
   private CompletableFuture<Void> succeedLeader(Optional<MasterRecord> leader) {
     var fileService = new FileServiceClient(context, /* isMetadata= */ true);
-    long recordedTerm = leader.map(MasterRecord::getTerm).orElse(0L);
-    return awaitFailure(leader, fileService)
-        .thenCompose(
-            probes ->
-                claimTerm(
-                    Math.max(recordedTerm, follower.getFollowedTerm()) + 1, fileService, probes))
+    var listener = new WatchListener(leader.map(MasterRecord::getTerm).orElse(0L));
+    return awaitFailure(leader, fileService, listener)
+        .thenCompose(probes -> claimTerm(listener.getLeaderTerm() + 1, fileService, probes))
         .whenComplete((_, _) -> fileService.close());
   }
 
   private CompletableFuture<FailoverProbes> awaitFailure(
-      Optional<MasterRecord> leader, FileServiceClient fileService) {
+      Optional<MasterRecord> leader, FileServiceClient fileService, WatchListener listener) {
     if (leader.isPresent() && !leader.get().getAddress().equals(context.address().toString())) {
       follower.follow(leader.get());
-      return LeaderWatch.awaitFailure(context, fileService, leader.get(), new WatchListener());
+      return LeaderWatch.awaitFailure(context, fileService, leader.get(), listener);
     }
     // No term, an earlier term of this process, or one of an earlier process at its address.
     return (timeoutDoublings == 0 ? Futures.completedVoid() : Futures.sleep(loop, HANDOVER_DELAY))
@@ -375,6 +383,7 @@ final class MasterElection {
         "the activation");
     term.repeatTask(
         REGISTRY_POLL_INTERVAL, "reading the master record", () -> endIfSuperseded(term));
+    new WatchRelay.Responder(term, this::createProbeResponse).start();
     term.runPeriodically(probeInterval, () -> resignIfUnhealthy(term));
     return ended;
   }
@@ -456,6 +465,17 @@ final class MasterElection {
   }
 
   private final class WatchListener implements LeaderWatch.Listener {
+    private final long recordedTerm;
+
+    WatchListener(long recordedTerm) {
+      this.recordedTerm = recordedTerm;
+    }
+
+    @Override
+    public long getLeaderTerm() {
+      return Math.max(recordedTerm, follower.getFollowedTerm());
+    }
+
     @Override
     public void handleResponse(ClusterInfo clusterInfo, boolean isStable) {
       changeRole(new Standby(clusterInfo));
@@ -479,7 +499,8 @@ final class MasterElection {
 
     @Override
     public Duration getResponseTimeout() {
-      return failureTimeout.multipliedBy(1L << timeoutDoublings);
+      return failureTimeout.multipliedBy(
+          1L << Math.min(timeoutDoublings, MAX_RESPONSE_TIMEOUT_DOUBLINGS));
     }
 
     @Override

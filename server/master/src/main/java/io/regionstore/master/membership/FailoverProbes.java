@@ -64,7 +64,9 @@ public final class FailoverProbes {
     serversByAddress.forEach(
         (address, shards) -> {
           // If most are silent, the term decides after its own heartbeats.
-          if (timeoutFactor <= 1 && detector.findFailure(address, timeoutFactor).isPresent()) {
+          if (timeoutFactor <= 1
+              && detector.findFailure(address, timeoutFactor).isPresent()
+              && detector.hasResponsivePeer()) {
             shards.forEach(shard -> failedServerIds.add(shard.getServerId()));
           }
         });

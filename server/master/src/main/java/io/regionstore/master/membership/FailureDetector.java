@@ -115,6 +115,7 @@ public final class FailureDetector {
         survivedResponseDelays.recordDelay(address, peer.unresponsiveNanos);
       }
       peer.isResponseDue = false;
+      peer.isReachedByWitness = false;
       peer.unresponsiveNanos = 0;
       recordLiveness(peer);
       peer.extensionNanos = extension.toNanos();
@@ -177,9 +178,38 @@ public final class FailureDetector {
     return peer != null && (isSuspect(peer) || (peer.silence != null && peer.silence.isReported));
   }
 
-  Duration getUnresponsiveDuration(Address address) {
+  /** Returns whether any peer responds, which shows that this process is not cut off from all. */
+  boolean hasResponsivePeer() {
+    return peersByAddress.values().stream().anyMatch(peer -> peer.isConnected && !isSuspect(peer));
+  }
+
+  /** Returns whether a witness has reached {@code address} since its last response. */
+  boolean isReachedByWitness(Address address) {
     Peer peer = peersByAddress.get(address);
-    return Duration.ofNanos(peer == null ? 0 : peer.unresponsiveNanos);
+    return peer != null && peer.isReachedByWitness;
+  }
+
+  /** Returns whether the last inquiry has found {@code address} silent to a witness too. */
+  public boolean isSilenceConfirmed(Address address) {
+    Peer peer = peersByAddress.get(address);
+    return peer != null
+        && peer.silence != null
+        && peer.silence.inquiry != null
+        && peer.silence.inquiry.findConfirmingWitness() != null;
+  }
+
+  /**
+   * Returns whether a witness cannot reach {@code address} either, which has refused a connection.
+   * A firewall's refusal looks like that of a host on which the process has exited.
+   */
+  public CompletableFuture<Boolean> confirmRefusal(Address address) {
+    Peer peer = usePeer(address);
+    List<Address> candidates = listWitnessCandidates(peer);
+    List<Address> witnesses = WitnessInquiry.chooseWitnesses(context, address, candidates);
+    // If the only survivors are on this host, they are the only possible new owners too.
+    return startInquiry(peer, witnesses.isEmpty() ? candidates : witnesses, timeoutNanos)
+        .getFirstResult()
+        .thenApply(result -> result == WitnessInquiry.Result.NOT_REACHED);
   }
 
   /** Returns the failure timeout, or more after a delay that most peers have survived. */
@@ -365,17 +395,29 @@ public final class FailureDetector {
     if (silence.durationNanos
             >= Math.max(silence.timeoutNanos - inquiryNanos, silence.nextInquiryNanos)
         && (silence.inquiry == null || silence.inquiry.isFinished())) {
-      List<Address> candidates =
-          peersByAddress.values().stream()
-              .filter(it -> it.isConnected && !it.equals(peer))
-              .filter(it -> it.silence == null || it.silence.durationNanos < tickNanos)
-              .map(it -> it.address)
-              .toList();
-      silence.inquiry =
-          new WitnessInquiry(
-              context, peer.address, candidates, Duration.ofNanos(inquiryNanos - tickNanos));
+      List<Address> witnesses =
+          WitnessInquiry.chooseWitnesses(context, peer.address, listWitnessCandidates(peer));
+      silence.inquiry = startInquiry(peer, witnesses, inquiryNanos - tickNanos);
       silence.nextInquiryNanos = silence.durationNanos + timeoutNanos / 4;
     }
+  }
+
+  private List<Address> listWitnessCandidates(Peer suspect) {
+    return peersByAddress.values().stream()
+        .filter(it -> it.isConnected && !it.equals(suspect))
+        .filter(it -> it.silence == null || it.silence.durationNanos < tickNanos)
+        .map(it -> it.address)
+        .toList();
+  }
+
+  private WitnessInquiry startInquiry(Peer peer, List<Address> witnesses, long probeTimeoutNanos) {
+    var inquiry =
+        new WitnessInquiry(context, peer.address, witnesses, Duration.ofNanos(probeTimeoutNanos));
+    var _ =
+        inquiry
+            .getFirstResult()
+            .thenAccept(it -> peer.isReachedByWitness = it == WitnessInquiry.Result.REACHED);
+    return inquiry;
   }
 
   private void beginSilence(Peer peer) {
@@ -446,6 +488,7 @@ public final class FailureDetector {
     boolean isConnected;
 
     boolean isResponseDue;
+    boolean isReachedByWitness;
 
     /** When the first call since the last response was made. */
     long callNanos;

@@ -131,10 +131,12 @@ final class HealthPolicy {
     double timeoutFactor = computeTimeoutFactor(detector, servingAddresses);
     var verdicts = new ArrayList<Verdict>();
     for (ProcessSession process : processes) {
+      // If most processes are cut off only from this master, a standby gets time to take over.
+      boolean hasLongestTimeout =
+          !servingAddresses.contains(process.address)
+              || (timeoutFactor > 1 && detector.isReachedByWitness(process.address));
       detector
-          .findFailure(
-              process.address,
-              servingAddresses.contains(process.address) ? timeoutFactor : MAX_TIMEOUT_FACTOR)
+          .findFailure(process.address, hasLongestTimeout ? MAX_TIMEOUT_FACTOR : timeoutFactor)
           .ifPresent(
               reason -> process.shards.forEach(shard -> verdicts.add(new Verdict(shard, reason))));
     }

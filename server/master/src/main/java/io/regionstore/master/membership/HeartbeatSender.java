@@ -281,13 +281,27 @@ final class HeartbeatSender {
     }
   }
 
+  /** Without a witness's confirmation, the refusal counts only as a missing response. */
+  private void processRefusal(Heartbeat heartbeat, String reason) {
+    Address address = heartbeat.process.address;
+    term.runInBackground(
+        term.bind(parts.detector.confirmRefusal(address))
+            .thenAccept(
+                isConfirmed -> {
+                  if (isConfirmed) {
+                    parts.detector.removePeer(address);
+                    heartbeat.shards.forEach(shard -> parts.registry.declareDead(shard, reason));
+                  } else {
+                    heartbeat.shards.forEach(it -> parts.registry.markUnreachable(it, reason));
+                  }
+                }),
+        "confirming the refusal of " + address);
+  }
+
   private void processFailure(Heartbeat heartbeat, Throwable failure, int maxResendCount) {
     switch (StoreException.getCode(failure)) {
-      case CONNECTION_REFUSED -> {
-        parts.detector.removePeer(heartbeat.process.address);
-        String reason = String.valueOf(Futures.unwrap(failure).getMessage());
-        heartbeat.shards.forEach(shard -> parts.registry.declareDead(shard, reason));
-      }
+      case CONNECTION_REFUSED ->
+          processRefusal(heartbeat, String.valueOf(Futures.unwrap(failure).getMessage()));
       case FENCED ->
           term.end("the server at " + heartbeat.process.address + " has seen a later term");
       default -> {

@@ -29,11 +29,13 @@ public record PolicyPropagator(
         .thenCompose(_ -> store.probe())
         .thenCompose(
             _ ->
-                Futures.awaitAll(
-                    monitor.listUnfencedServerIds().stream()
-                        .map(
-                            serverId -> term.retryFor(RETRY_TIMEOUT, () -> refreshServer(serverId)))
-                        .toList()))
+                monitor.fenceOnDemand(
+                    Futures.awaitAll(
+                        monitor.listUnfencedServerIds().stream()
+                            .map(
+                                serverId ->
+                                    term.retryFor(RETRY_TIMEOUT, () -> refreshServer(serverId)))
+                            .toList())))
         .thenApply(_ -> Empty.getDefaultInstance());
   }
 

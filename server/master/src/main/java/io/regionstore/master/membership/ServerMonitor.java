@@ -25,7 +25,6 @@ import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
@@ -73,12 +72,11 @@ public final class ServerMonitor {
   private final SchemaBarrier barrier;
   private final HeartbeatSender heartbeats;
   private final HealthPolicy policy;
+  private final FenceGate fenceGate;
+  private final LeaderConnectivity connectivity;
   private final ReplayPeriod replayPeriod;
   private final RecentRegionIds locatedRegionIds = new RecentRegionIds(MAX_PRIORITY_REGION_COUNT);
   private final List<LongConsumer> silenceListeners = new ArrayList<>();
-
-  /** The processes that joined and were later found unresponsive, until they respond again. */
-  private final Set<Address> timedOutAddresses = new HashSet<>();
 
   public ServerMonitor(
       MasterTerm term,
@@ -108,6 +106,8 @@ public final class ServerMonitor {
             detector,
             new MasterObservations(term, store, probes.getFileService()),
             term.getSetting(MasterSettings.FAILURE_TIMEOUT));
+    fenceGate = new FenceGate(term, registry, detector);
+    connectivity = new LeaderConnectivity(term, registry, detector);
     replayPeriod = new ReplayPeriod(term::getNowNanos);
   }
 
@@ -115,7 +115,6 @@ public final class ServerMonitor {
     registry.addStoredServers();
     registry.getSessions().forEach(reports::scheduleFirstReport);
     registry.addDeathListener(_ -> barrier.completeWaiters());
-    reports.addListener(session -> timedOutAddresses.remove(session.getProcessAddress()));
     detector.setListener(new DetectorListener());
     store.addListener(this::publishChanges);
     probes.listFailedServerIds().stream()
@@ -136,6 +135,13 @@ public final class ServerMonitor {
   /** Passes the id of each server that is declared dead to {@code listener}. */
   public void addDeathListener(LongConsumer listener) {
     registry.addDeathListener(listener);
+  }
+
+  /**
+   * Passes the id of each server whose verdict is withheld to {@code listener}, once per outage.
+   */
+  public void addUnreachabilityListener(LongConsumer listener) {
+    registry.addUnreachabilityListener(listener);
   }
 
   /** Passes the id of each server that falls silent to {@code listener}. No verdict need follow. */
@@ -232,6 +238,14 @@ public final class ServerMonitor {
     return registry.getSessions().stream().filter(ServerSession::isDraining).toList();
   }
 
+  /** Returns the number of owners whose verdicts wait for another server. See {@link FenceGate}. */
+  public int countUnreachableOwners() {
+    return (int)
+        registry.getSessions().stream()
+            .filter(session -> session.isUnreachable() && registry.ownsRegions(session))
+            .count();
+  }
+
   public List<ServerSession> listStalledServers() {
     return registry.getSessions().stream().filter(policy::isStalled).toList();
   }
@@ -326,25 +340,8 @@ public final class ServerMonitor {
     return heartbeats.getLastJoinNanos();
   }
 
-  /**
-   * Returns whether there are serving or timed-out processes, and each has been unresponsive for
-   * the failure timeout plus {@code timeoutExtension}.
-   */
-  public boolean areAllServersUnresponsive(Duration timeoutExtension) {
-    Duration timeout = detector.computeSharedTimeout().plus(timeoutExtension);
-    return registry.getSessions().stream()
-            .filter(registry::mayBeServing)
-            .allMatch(
-                it ->
-                    detector.getUnresponsiveDuration(it.getProcessAddress()).compareTo(timeout) > 0)
-        && (!timedOutAddresses.isEmpty()
-            || registry.getSessions().stream().anyMatch(registry::mayBeServing));
-  }
-
-  /** Returns whether a server has yet to join, and no heartbeat of this term has succeeded. */
-  public boolean isClusterStarting() {
-    return registry.getSessions().stream().noneMatch(ServerSession::isJoined)
-        && !registry.getSessions().stream().allMatch(registry::mayBeServing);
+  public LeaderConnectivity getConnectivity() {
+    return connectivity;
   }
 
   /**
@@ -353,7 +350,12 @@ public final class ServerMonitor {
    */
   public CompletableFuture<Void> awaitMapPropagated() {
     heartbeats.pushMap();
-    return barrier.awaitSchemas(publisher.getMap().getVersion());
+    return fenceOnDemand(barrier.awaitSchemas(publisher.getMap().getVersion()));
+  }
+
+  /** See {@link FenceGate#openDuring}. */
+  <T> CompletableFuture<T> fenceOnDemand(CompletableFuture<T> change) {
+    return fenceGate.openDuring(change);
   }
 
   /**
@@ -482,9 +484,8 @@ public final class ServerMonitor {
   }
 
   private void runRound(Duration interval) {
-    policy
-        .advanceSymptoms(interval, getReportInterval())
-        .forEach(verdict -> registry.declareDead(verdict.server(), verdict.reason()));
+    policy.advanceSymptoms(interval, getReportInterval()).forEach(fenceGate::applyVerdict);
+    connectivity.updateReport();
     publisher.publishServers(
         registry.getSessions().stream()
             .filter(registry::mayBeServing)
@@ -513,14 +514,8 @@ public final class ServerMonitor {
 
     @Override
     public void checkFailures() {
-      if (!term.isActive()) {
-        return;
-      }
-      for (HealthPolicy.Verdict verdict : policy.findUnresponsiveServers()) {
-        if (verdict.server().isJoined()) {
-          timedOutAddresses.add(verdict.server().getProcessAddress());
-        }
-        registry.declareDead(verdict.server(), verdict.reason());
+      if (term.isActive()) {
+        policy.findUnresponsiveServers().forEach(fenceGate::applyVerdict);
       }
     }
   }

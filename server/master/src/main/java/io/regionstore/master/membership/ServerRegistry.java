@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
@@ -47,6 +48,7 @@ final class ServerRegistry {
   private final Map<Long, Long> mapVersionsByUnfencedId = new TreeMap<>();
 
   private final List<LongConsumer> deathListeners = new ArrayList<>();
+  private final List<LongConsumer> unreachabilityListeners = new ArrayList<>();
 
   ServerRegistry(MasterTerm term, MetadataStore store) {
     this.term = term;
@@ -55,6 +57,10 @@ final class ServerRegistry {
 
   void addDeathListener(LongConsumer listener) {
     deathListeners.add(listener);
+  }
+
+  void addUnreachabilityListener(LongConsumer listener) {
+    unreachabilityListeners.add(listener);
   }
 
   /** Adds the servers that registered in earlier terms. */
@@ -127,6 +133,11 @@ final class ServerRegistry {
     return processesByAddress.values().stream().filter(it -> !it.shards.isEmpty()).toList();
   }
 
+  /** Returns a view of the processes that have a live shard, or had one in the last minute. */
+  Set<Address> getRecentProcessAddresses() {
+    return processesByAddress.keySet();
+  }
+
   boolean ownsRegions(ServerSession session) {
     return store.getState().getOwnerIds().contains(session.getId());
   }
@@ -155,6 +166,17 @@ final class ServerRegistry {
 
   void recordFence(long serverId) {
     mapVersionsByUnfencedId.remove(serverId);
+  }
+
+  void markUnreachable(ServerSession session, String reason) {
+    if (!session.isDead() && session.markUnreachable()) {
+      LOGGER.info(
+          "{} with serverId={} is unreachable, and no other server shows that it has failed: {}",
+          session.record.getName(),
+          session.getId(),
+          reason);
+      unreachabilityListeners.forEach(listener -> listener.accept(session.getId()));
+    }
   }
 
   void declareDead(ServerSession session, String reason) {

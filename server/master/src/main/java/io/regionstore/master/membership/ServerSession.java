@@ -13,7 +13,7 @@ import java.util.Map;
 
 /**
  * What this term knows of one shard of a region server. A session starts as {@link Registered},
- * becomes {@link Joined} with its first response, and ends as {@link Dead} from either state.
+ * becomes {@link Joined} with each response, and ends as {@link Dead} from any state.
  */
 public final class ServerSession {
   private sealed interface State {}
@@ -22,6 +22,9 @@ public final class ServerSession {
   private record Registered(boolean isFromEarlierTerm) implements State {}
 
   private record Joined(ShardStatus lastStatus) implements State {}
+
+  /** The server does not respond, and may be serving: the fault may be this master's own. */
+  private record Unreachable(boolean mayHaveSchemas) implements State {}
 
   /** The server gets no more calls. It can acknowledge requests until its log is fenced. */
   private record Dead() implements State {}
@@ -86,6 +89,7 @@ public final class ServerSession {
     return switch (state) {
       case Registered(boolean isFromEarlierTerm) -> isFromEarlierTerm;
       case Joined _ -> true;
+      case Unreachable unreachable -> unreachable.mayHaveSchemas();
       case Dead _ -> throw createDeadStateError();
     };
   }
@@ -125,6 +129,21 @@ public final class ServerSession {
                 .setIsDraining(status.getIsDraining() || isDraining())
                 .setMapVersion(Math.max(status.getMapVersion(), getMapVersion()))
                 .build());
+  }
+
+  boolean isUnreachable() {
+    return state instanceof Unreachable;
+  }
+
+  /** Discards the last status and report. Returns false if the server was unreachable before. */
+  boolean markUnreachable() {
+    if (isUnreachable()) {
+      return false;
+    }
+    state = new Unreachable(mayHaveSchemas());
+    load = ServerLoad.of(getId(), List.of());
+    splits = List.of();
+    return true;
   }
 
   void markDead() {

@@ -10,27 +10,39 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Asks a few region servers on other hosts whether a silent process responds to them. */
+/** Asks a few region servers on other hosts whether a suspect process responds to them. */
 final class WitnessInquiry {
   /** One may have failed with the suspect, and another may be busy. */
   private static final int WITNESS_COUNT = 3;
 
+  /** What the first witness that responds has found. */
+  enum Result {
+    REACHED,
+    NOT_REACHED,
+    NO_WITNESS
+  }
+
+  private final CompletableFuture<Result> firstResult = new CompletableFuture<>();
   private int pendingCount;
   private boolean hasReachedSuspect;
   private @Nullable Address confirmingWitness;
 
   /** Each witness probes {@code suspect} once, and waits for {@code probeTimeout}. */
   WitnessInquiry(
-      ProcessContext context, Address suspect, List<Address> candidates, Duration probeTimeout) {
+      ProcessContext context, Address suspect, List<Address> witnesses, Duration probeTimeout) {
     ProbePeerRequest request =
         ProbePeerRequest.newBuilder()
             .setAddress(suspect.toString())
             .setTimeoutMillis(probeTimeout.toMillis())
             .build();
-    for (Address witness : chooseWitnesses(context, suspect, candidates)) {
-      pendingCount++;
+    pendingCount = witnesses.size();
+    if (witnesses.isEmpty()) {
+      firstResult.complete(Result.NO_WITNESS);
+    }
+    for (Address witness : witnesses) {
       Futures.handleOutcome(
           context
               .transport()
@@ -39,11 +51,19 @@ final class WitnessInquiry {
             pendingCount--;
             if (hasResponded != null && hasResponded.getValue()) {
               hasReachedSuspect = true;
+              firstResult.complete(Result.REACHED);
             } else if (hasResponded != null) {
               confirmingWitness = witness;
+              firstResult.complete(Result.NOT_REACHED);
+            } else if (isFinished()) {
+              firstResult.complete(Result.NO_WITNESS);
             }
           });
     }
+  }
+
+  CompletableFuture<Result> getFirstResult() {
+    return firstResult;
   }
 
   boolean isFinished() {
@@ -59,7 +79,7 @@ final class WitnessInquiry {
    * A witness on the observer's host shares its links, so it counts only for a suspect on that
    * host. One on the suspect's host may have failed with it, and is the last choice.
    */
-  private static List<Address> chooseWitnesses(
+  static List<Address> chooseWitnesses(
       ProcessContext context, Address suspect, List<Address> candidates) {
     String ownHost = context.address().host();
     var shuffled = new ArrayList<>(candidates);

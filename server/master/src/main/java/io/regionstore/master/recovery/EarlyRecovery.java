@@ -5,9 +5,12 @@ import io.regionstore.master.membership.FailoverProbes;
 import io.regionstore.master.store.MetadataState;
 import io.regionstore.master.store.ServerRecord;
 import io.regionstore.master.term.MasterTerm;
+import io.regionstore.metadata.MasterRegistry;
+import io.regionstore.protocol.MasterRecord;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -64,8 +67,18 @@ public final class EarlyRecovery {
   private void recoverNewlyFailedServers() {
     for (long logId : probes.listFailedServerIds()) {
       if (startedServerIds.add(logId)) {
-        term.runInBackground(logService.fenceLog(logId), "fencing serverId=" + logId);
+        term.runInBackground(fenceUnlessSuperseded(logId), "fencing serverId=" + logId);
       }
     }
+  }
+
+  /** The term has no log yet whose read barrier could show that it has been superseded. */
+  private CompletableFuture<?> fenceUnlessSuperseded(long logId) {
+    return term.bind(new MasterRegistry(term.getContext().coordinationStore()).read())
+        .thenCompose(
+            leader ->
+                leader.map(MasterRecord::getTerm).orElse(0L) == term.getNumber()
+                    ? logService.fenceLog(logId).thenAccept(_ -> {})
+                    : Futures.completedVoid());
   }
 }

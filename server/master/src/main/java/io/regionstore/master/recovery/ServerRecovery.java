@@ -107,6 +107,11 @@ public final class ServerRecovery {
 
   public void start() {
     monitor.addDeathListener(this::recoverServer);
+    monitor.addUnreachabilityListener(
+        serverId ->
+            state
+                .getOwnedRegions(serverId)
+                .forEach(it -> reconciler.recordUnservedDuration(it, getUnservedDuration(it))));
     monitor.addSilenceListener(
         serverId ->
             term.runInBackground(followers.prepareTakeover(serverId), "preparing a takeover"));
@@ -242,11 +247,14 @@ public final class ServerRecovery {
   /**
    * Step 2, beside step 1, after which the incarnation acknowledges nothing. A server that still
    * runs learns from it to register again. It is tried until it succeeds: a file server that a seal
-   * needs may return.
+   * needs may return. A fence names no term, so each attempt follows a read barrier, which ends the
+   * term of a deposed master.
    */
   private CompletableFuture<Void> fenceLog(long logId) {
     Fence fence = fencesByLogId.computeIfAbsent(logId, _ -> new Fence(term.getNowNanos(), null));
-    return term.retryFor(FENCE_WARNING_INTERVAL, () -> logService.fenceLog(logId))
+    return term.retryFor(
+            FENCE_WARNING_INTERVAL,
+            () -> store.confirmTerm().thenCompose(_ -> logService.fenceLog(logId)))
         .thenRun(
             () -> {
               LOGGER.info("fenced logId={}", logId);

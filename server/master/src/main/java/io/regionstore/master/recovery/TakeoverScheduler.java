@@ -72,7 +72,7 @@ final class TakeoverScheduler {
 
   private void runRound() {
     isRoundScheduled = false;
-    int deadOwnerCount = state.listDeadOwnerIds().size();
+    int deadOwnerCount = state.listDeadOwnerIds().size() + monitor.countUnreachableOwners();
     peakDeadOwnerCount = deadOwnerCount == 0 ? 1 : Math.max(peakDeadOwnerCount, deadOwnerCount);
     if (requestsByServerId.isEmpty()) {
       return;

@@ -164,8 +164,12 @@ public final class MetadataStore implements MetadataCommitter {
   /** Completes once the present state is durable and is known to be the newest. */
   @Override
   public CompletableFuture<Void> probe() {
-    return CompletableFuture.allOf(
-        awaitDurable(), trackOperation(term.require(storage.awaitReadBarrier(), "a read barrier")));
+    return CompletableFuture.allOf(awaitDurable(), confirmTerm());
+  }
+
+  /** Completes once it is known that no later master had written when this call began. */
+  public CompletableFuture<Void> confirmTerm() {
+    return trackOperation(term.require(storage.awaitReadBarrier(), "a read barrier"));
   }
 
   /** Returns the age of the oldest write or read barrier in progress, or zero. */

@@ -181,11 +181,11 @@ class RecoveryTest {
   }
 
   @Test
-  void backsOffWhenTheMastersCannotReachEachOther() {
+  void keepsTermWhenTheMastersCannotReachEachOther() {
     long firstTerm = cluster.getMasterRecord().getTerm();
     partition("master-0", "master-1");
     simulation.runFor(Duration.ofSeconds(60));
-    assertThat(cluster.getMasterRecord().getTerm() - firstTerm).isBetween(1L, 8L);
+    assertThat(cluster.getMasterRecord().getTerm()).isEqualTo(firstTerm);
   }
 
   @Test

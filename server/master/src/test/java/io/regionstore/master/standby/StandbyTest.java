@@ -91,12 +91,9 @@ class StandbyTest {
           if (failpoint == Failpoint.MASTER_ELECTED && successors.isEmpty()) {
             successors.add(process);
             process.pause();
-            cluster
-                .simulation
-                .getCoordination()
-                .partition(TestCluster.getAddress(predecessor.getName()));
           }
         });
+    cluster.simulation.getCoordination().partition(TestCluster.getAddress(predecessor.getName()));
     cluster
         .simulation
         .getNetwork()

@@ -3,7 +3,6 @@ package io.regionstore.faulttest.simulation.network;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.client.AsyncTable;
 import io.regionstore.client.Retention;
@@ -23,7 +22,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -150,7 +148,6 @@ class PartialPartitionTest {
   }
 
   @Test
-  @Tag("expected-failure")
   void deposedMasterFencesNoHealthyServerAfterPartition() {
     script.simulation.runFor(Duration.ofSeconds(30));
     script.put("a", "value");
@@ -170,9 +167,7 @@ class PartialPartitionTest {
     script.simulation.runFor(Duration.ofSeconds(10));
 
     assertThat(script.get("a")).contains("value");
-    long finalEpoch = script.findRegion("a").epoch();
-    assertThatThrownBy(() -> assertThat(finalEpoch).isEqualTo(epoch))
-        .isInstanceOf(AssertionError.class);
+    assertThat(script.findRegion("a").epoch()).isEqualTo(epoch);
   }
 
   @Test
