@@ -6,6 +6,7 @@ import static io.regionstore.launcher.WarmupCluster.TABLE;
 import io.regionstore.client.Admin;
 import io.regionstore.client.AsyncAdmin;
 import io.regionstore.client.RegionStoreClient;
+import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.region.core.RegionSettings;
 import io.regionstore.rpc.LocalPorts;
 import io.regionstore.runtime.Futures;
@@ -55,6 +56,8 @@ final class AotTraining {
             // The profiles would otherwise include the simulated network and disks.
             .putSetting(ServerSettings.WARMUP_ENABLED.key(), "false")
             .putSetting(ServerSettings.STOP_TIMEOUT.key(), "1s")
+            // The cache's disk may have less free space than the default reserve.
+            .putSetting(FileServiceSettings.RESERVED_SPACE.key(), "16MiB")
             .putSetting(RegionSettings.MEMTABLE_MEMORY.key(), "128MiB")
             .putSetting(StorageSettings.BLOCK_CACHE_SIZE.key(), "32MiB"));
     try (var client =
