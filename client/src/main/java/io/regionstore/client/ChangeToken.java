@@ -79,16 +79,19 @@ public final class ChangeToken {
 
   /**
    * Returns the point of this stream and key range that precedes every change at or above {@code
-   * position}, which is a time in microseconds.
+   * position}, which is a time in microseconds. A read from it fails as from an expired token if
+   * the table had no stream at that time.
    */
   public ChangeToken withStartPosition(long position) {
-    return withCursors(
-        List.of(
-            ChangeCursor.newBuilder()
-                .setStartKey(ByteString.copyFrom(getStartKey()))
-                .setEndKey(ByteString.copyFrom(getEndKey()))
-                .setNextChangeKey(ChangeKeys.createFirstKey(Math.max(1, position)))
-                .build()));
+    return new ChangeToken(
+            content.toBuilder().clearHistories().setStartPosition(Math.max(1, position)).build())
+        .withCursors(
+            List.of(
+                ChangeCursor.newBuilder()
+                    .setStartKey(ByteString.copyFrom(getStartKey()))
+                    .setEndKey(ByteString.copyFrom(getEndKey()))
+                    .setNextChangeKey(ChangeKeys.createFirstKey(Math.max(1, position)))
+                    .build()));
   }
 
   /** {@code cursors} are adjacent, in key order. */

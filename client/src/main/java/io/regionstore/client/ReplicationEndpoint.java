@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import io.regionstore.protocol.AddReplicaRequest;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.CreateTableRequest;
+import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.DropReplicationRequest;
 import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.ReplicaSource;
 import io.regionstore.protocol.ReplicaTarget;
 import io.regionstore.protocol.Replicas;
@@ -18,6 +20,7 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * A table on one side of a replication, for the command line and the tests.
@@ -32,6 +35,16 @@ public record ReplicationEndpoint(OperatorClient client, List<Address> seeds, St
    * repeated.
    */
   public CompletableFuture<Long> createReplica(ReplicationEndpoint target, long newId) {
+    // A concurrent call can create the table first. The second attempt then finds it.
+    return attemptCreation(target, newId)
+        .exceptionallyCompose(
+            failure ->
+                StoreException.getCode(failure) == ErrorCode.ALREADY_EXISTS
+                    ? attemptCreation(target, newId)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<Long> attemptCreation(ReplicationEndpoint target, long newId) {
     return target
         .client
         .callMaster(AdminMethods.LIST_TABLES, Empty.getDefaultInstance(), false)
@@ -47,7 +60,11 @@ public record ReplicationEndpoint(OperatorClient client, List<Address> seeds, St
                     .orElseGet(
                         () ->
                             registerSides(target, newId)
-                                .exceptionallyCompose(failure -> undoAddition(newId, failure))));
+                                .exceptionallyCompose(failure -> undoAddition(newId, failure))))
+        .thenCompose(
+            created ->
+                addTarget(created, /* isTentative= */ false)
+                    .thenApply(schema -> created.getReplicationId()));
   }
 
   private CompletableFuture<Long> requireReplicationId(TableSchema existingTable) {
@@ -70,44 +87,81 @@ public record ReplicationEndpoint(OperatorClient client, List<Address> seeds, St
             });
   }
 
-  private CompletableFuture<Long> registerSides(ReplicationEndpoint target, long replicationId) {
+  /** Leaves the source's other targets, because one of them may own the target's table. */
+  private CompletableFuture<ReplicaTarget> registerSides(
+      ReplicationEndpoint target, long replicationId) {
+    return target
+        .client
+        .callMaster(DataMethods.GET_CLUSTER_INFO, Empty.getDefaultInstance(), false)
+        .thenCompose(
+            targetCluster -> {
+              ReplicaTarget added =
+                  ReplicaTarget.newBuilder()
+                      .setReplicationId(replicationId)
+                      .addAllSeeds(target.formatSeeds())
+                      .setTableName(target.tableName)
+                      .setClusterId(targetCluster.getClusterId())
+                      .build();
+              return client
+                  .getAsyncAdmin()
+                  .listRegions(tableName)
+                  .thenCombine(
+                      addTarget(added, /* isTentative= */ true),
+                      (regions, schema) -> describeCreation(added, schema, regions))
+                  .thenCompose(
+                      creation ->
+                          target.client.callMaster(
+                              ReplicationMethods.CREATE_REPLICA, creation, true))
+                  .thenApply(schema -> added);
+            });
+  }
+
+  private CompletableFuture<TableSchema> addTarget(ReplicaTarget target, boolean isTentative) {
     AddReplicaRequest addition =
         AddReplicaRequest.newBuilder()
             .setTableName(tableName)
-            .setTarget(
-                ReplicaTarget.newBuilder()
-                    .setReplicationId(replicationId)
-                    .addAllSeeds(target.formatSeeds())
-                    .setTableName(target.tableName))
+            .setTarget(target)
+            .setIsTentative(isTentative)
             .build();
-    return client
-        .getAsyncAdmin()
-        .listRegions(tableName)
-        .thenCombine(
-            client.callMaster(ReplicationMethods.ADD_REPLICA, addition, true),
-            (regions, schema) -> {
-              CreateTableRequest.Builder creation =
-                  CreateTableRequest.newBuilder().setRequestId(replicationId).setSchema(schema);
-              creation
-                  .getSchemaBuilder()
-                  .setName(target.tableName)
-                  .setReplicaSource(
-                      ReplicaSource.newBuilder()
-                          .setReplicationId(replicationId)
-                          .addAllSeeds(formatSeeds())
-                          .setTableName(tableName));
-              regions.stream()
-                  .skip(1)
-                  .forEach(region -> creation.addSplitKeys(ByteString.copyFrom(region.startKey())));
-              return creation.build();
-            })
-        .thenCompose(
-            creation -> target.client.callMaster(ReplicationMethods.CREATE_REPLICA, creation, true))
-        .thenApply(schema -> replicationId);
+    return client.callMaster(ReplicationMethods.ADD_REPLICA, addition, true);
+  }
+
+  private CreateTableRequest describeCreation(
+      ReplicaTarget target, TableSchema schema, List<RegionInfo> regions) {
+    return CreateTableRequest.newBuilder()
+        .setRequestId(target.getReplicationId())
+        .setSchema(
+            schema.toBuilder()
+                .setName(target.getTableName())
+                .setReplicaSource(
+                    ReplicaSource.newBuilder()
+                        .setReplicationId(target.getReplicationId())
+                        .addAllSeeds(formatSeeds())
+                        .setTableName(tableName)))
+        .addAllSplitKeys(selectSplitKeys(regions.stream().map(RegionInfo::startKey).toList()))
+        .build();
+  }
+
+  /**
+   * Returns evenly spaced boundaries, as many as a new table may have. A replica needs none of its
+   * source's, which can be longer than any key.
+   */
+  static List<ByteString> selectSplitKeys(List<byte[]> boundaries) {
+    List<ByteString> keys =
+        boundaries.stream()
+            .filter(key -> key.length > 0 && key.length <= Limits.MAX_KEY_BYTES)
+            .map(ByteString::copyFrom)
+            .toList();
+    while (keys.size() > Limits.MAX_SPLIT_KEY_COUNT
+        || keys.stream().mapToLong(ByteString::size).sum() > Limits.MAX_TOTAL_SPLIT_KEY_BYTES) {
+      List<ByteString> all = keys;
+      keys = IntStream.range(0, all.size() / 2).mapToObj(index -> all.get(2 * index + 1)).toList();
+    }
+    return keys;
   }
 
   /** After an unknown outcome, the replica may exist. */
-  private CompletableFuture<Long> undoAddition(long replicationId, Throwable failure) {
+  private CompletableFuture<ReplicaTarget> undoAddition(long replicationId, Throwable failure) {
     DropReplicationRequest drop =
         DropReplicationRequest.newBuilder()
             .setTableName(tableName)

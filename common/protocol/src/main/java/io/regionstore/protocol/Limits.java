@@ -35,6 +35,15 @@ public final class Limits {
    */
   public static final int MAX_ELEMENT_COUNT = 100_000;
 
+  /** A table is created in one turn of the master's event loop, which must stay short. */
+  public static final int MAX_SPLIT_KEY_COUNT = 50_000;
+
+  /**
+   * A table is created in one metadata write, of at most 64 MiB. That holds each key twice, and
+   * about 80 more bytes per region.
+   */
+  public static final int MAX_TOTAL_SPLIT_KEY_BYTES = 8 << 20;
+
   private Limits() {}
 
   /** Throws {@code INVALID_ARGUMENT} if {@code count} exceeds {@link #MAX_ELEMENT_COUNT}. */

@@ -5,6 +5,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Functions on the schemas and region records of replicas. See journal/decisions/replication.md.
@@ -28,8 +29,21 @@ public final class Replicas {
   }
 
   public static boolean hasTarget(TableSchema schema, long replicationId) {
+    return findTarget(schema, replicationId).isPresent();
+  }
+
+  public static Optional<ReplicaTarget> findTarget(
+      TableSchemaOrBuilder schema, long replicationId) {
     return schema.getReplicaTargetsList().stream()
-        .anyMatch(target -> target.getReplicationId() == replicationId);
+        .filter(target -> target.getReplicationId() == replicationId)
+        .findAny();
+  }
+
+  /** Throws if the source with {@code sourceSchema} has discarded what its replica may have. */
+  public static void checkHistory(ReplicaSource source, TableSchema sourceSchema) {
+    StoreException.checkArgument(
+        StreamHistories.continuesHistory(sourceSchema, source.getHistory()),
+        "the source cluster has returned to a copy, so the replica may have writes that the source lacks: promote the replica, or drop its table and repeat 'replication create'");
   }
 
   /** Returns the schema of a writable table that takes part in no replication. */

@@ -24,6 +24,7 @@ import io.regionstore.protocol.MultiScanRequest;
 import io.regionstore.protocol.OperatorMethods;
 import io.regionstore.protocol.PromoteReplicaRequest;
 import io.regionstore.protocol.ReadChangesRequest;
+import io.regionstore.protocol.ReplicationList;
 import io.regionstore.protocol.ReplicationMethods;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.SnapshotHandle;
@@ -122,7 +123,8 @@ final class ClientGuard implements CallGuard {
           defineRule(
               ReplicationMethods.REPORT_REPLICA,
               (_, rights, request) -> rights.checkRight(Right.READ, request.getTableName())),
-          requireAdmin(ReplicationMethods.LIST_REPLICATIONS, _ -> ALL_TABLES),
+          // Filtered by invokeHandler.
+          defineRule(ReplicationMethods.LIST_REPLICATIONS, (_, _, _) -> {}),
           requireAdmin(ReplicationMethods.PROMOTE_REPLICA, PromoteReplicaRequest::getTableName),
           requireAdmin(ReplicationMethods.DROP_REPLICATION, DropReplicationRequest::getTableName),
           requireAdmin(AdminMethods.MOVE_REGION, _ -> ALL_TABLES),
@@ -331,6 +333,9 @@ final class ClientGuard implements CallGuard {
             }
           });
     }
+    if (method.id() == ReplicationMethods.LIST_REPLICATIONS.id()) {
+      return result.thenApply(list -> (R) filterReplications((ReplicationList) list, rights));
+    }
     return method.id() == AdminMethods.LIST_TABLES.id()
         ? result.thenApply(tables -> (R) filterTables((TableList) tables, rights))
         : result;
@@ -351,6 +356,15 @@ final class ClientGuard implements CallGuard {
         .addAllSchemas(
             tables.getSchemasList().stream()
                 .filter(schema -> rights.isVisible(schema.getName()))
+                .toList())
+        .build();
+  }
+
+  private static ReplicationList filterReplications(ReplicationList list, ClientRights rights) {
+    return ReplicationList.newBuilder()
+        .addAllReplications(
+            list.getReplicationsList().stream()
+                .filter(status -> rights.hasRight(Right.ADMIN, status.getTableName()))
                 .toList())
         .build();
   }

@@ -86,7 +86,16 @@ final class ChangeStreamMessages {
     checkArgument(
         isTiling && nextKey.equals(range.end()),
         "the partitions of the continuation tokens must cover " + range + " exactly");
-    return first.withCursors(cursors);
+    return new ChangeToken(
+            first.content.toBuilder()
+                .clearHistories()
+                .addAllHistories(
+                    tokens.stream()
+                        .flatMap(token -> token.content.getHistoriesList().stream())
+                        .distinct()
+                        .toList())
+                .build())
+        .withCursors(cursors);
   }
 
   static long decodeTimeMicros(String fieldName, Timestamp time) {

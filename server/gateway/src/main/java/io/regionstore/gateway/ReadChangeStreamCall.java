@@ -17,6 +17,7 @@ import io.regionstore.protocol.ChangeCursor;
 import io.regionstore.protocol.ChangeCursors;
 import io.regionstore.protocol.ChangeKeys;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.StreamHistories;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
@@ -250,6 +251,11 @@ final class ReadChangeStreamCall {
     }
     hasBacklog =
         pages.stream().anyMatch(page -> page.hasBacklog() || page.findRemainder().isPresent());
+    for (ChangeStreamPage page : pages) {
+      token =
+          new ChangeToken(
+              StreamHistories.advanceHistory(token.content, page.schema().getMessage()));
+    }
     unsentPages.addAll(pages);
     decodeFirstPage();
     isReading = false;

@@ -81,7 +81,15 @@ final class Activation {
                                     region,
                                     publisher,
                                     probes,
-                                    policyRefresher)));
+                                    policyRefresher)))
+            .thenApply(
+                master -> {
+                  // A standby with a copy has been running since an earlier term.
+                  term.runInBackground(
+                      master.tableAdmin.resumeStreams(/* mayFollowRestart= */ replica.isEmpty()),
+                      "resuming the change streams");
+                  return master;
+                });
     new EarlyRecovery(term, logService, probes).runUntil(activation);
     return activation;
   }

@@ -38,7 +38,9 @@ public final class ChangeHistories {
   /** Returns the position after which a new consumer starts. */
   public static long findStartPosition(
       ChangeHistory history, TableSchema schema, ClusterTimes times) {
-    return discardBefore(history, times.erasureMicros() - schema.getChangeRetentionMicros())
+    return discardBefore(
+            discardEarlierStreams(history, schema.getChangeStreamId()),
+            times.erasureMicros() - schema.getChangeRetentionMicros())
         .getExpiredPosition();
   }
 
@@ -51,7 +53,7 @@ public final class ChangeHistories {
     long retentionMicros = schema.getChangeRetentionMicros();
     ChangeHistory.Builder retained =
         discardBefore(
-            history,
+            discardEarlierStreams(history, schema.getChangeStreamId()),
             retentionMicros == 0
                 ? Long.MAX_VALUE
                 : times.erasureMicros() - retentionMicros - retentionMicros / GRACE_DIVISOR);
@@ -134,12 +136,31 @@ public final class ChangeHistories {
     return retained.setExpiredPosition(expiredPosition);
   }
 
+  /** No cursor of {@code streamId} reads those changes, so none expires with them. */
+  private static ChangeHistory discardEarlierStreams(ChangeHistory history, int streamId) {
+    return history.toBuilder()
+        .clearFiles()
+        .addAllFiles(
+            history.getFilesList().stream()
+                .filter(file -> listStreamIds(file).max().orElse(streamId) >= streamId)
+                .toList())
+        .clearRangeDeletes()
+        .addAllRangeDeletes(
+            history.getRangeDeletesList().stream()
+                .filter(change -> change.getStreamId() >= streamId)
+                .toList())
+        .build();
+  }
+
   /** The timestamp of a cell in a change file is its stream id. */
+  private static LongStream listStreamIds(ChangeFile file) {
+    return file.getFile().getFamilyTimeRangesList().stream()
+        .mapToLong(FamilyTimeRange::getMaxTimestampMicros);
+  }
+
   private static long findMaxStreamId(ChangeHistory history) {
     return LongStream.concat(
-            history.getFilesList().stream()
-                .flatMap(file -> file.getFile().getFamilyTimeRangesList().stream())
-                .mapToLong(FamilyTimeRange::getMaxTimestampMicros),
+            history.getFilesList().stream().flatMapToLong(ChangeHistories::listStreamIds),
             history.getRangeDeletesList().stream().mapToLong(RangeDeleteChange::getStreamId))
         .reduce(0, Math::max);
   }

@@ -238,7 +238,7 @@ public final class RegionHost {
     compactionScheduler = new CompactionScheduler(host, compactor, admission);
     compactionScheduler.start();
     new DeletedRowScheduler(host, flusher, compactor).start();
-    new ChangeHistoryMaintainer(host, commitQueue, jobCommitter).start();
+    new ChangeHistoryMaintainer(host, commitQueue, jobCommitter, flusher).start();
     new SizeSplitScheduler(host, splitter).start();
     new LoadSplitScheduler(host, splitter).start();
   }

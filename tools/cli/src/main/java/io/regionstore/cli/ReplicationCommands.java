@@ -183,23 +183,31 @@ final class ReplicationCommands {
               .filter(status -> status.getTableName().equals(tableName))
               .filter(status -> replicationId == null || formatId(status).equals(replicationId))
               .toList();
+      // The list omits the tables of other administrators, so only the drop itself is denied.
+      long id = replicationId == null ? 0 : parseId(replicationId);
+      DropReplicationRequest request =
+          DropReplicationRequest.newBuilder().setTableName(tableName).setReplicationId(id).build();
+      awaitResult(
+          OperatorClient.fromClient(client)
+              .callMaster(ReplicationMethods.DROP_REPLICATION, request, true));
       if (selected.isEmpty()) {
         throw new StoreException(
             ErrorCode.NOT_FOUND,
             "table '%s' has no replication%s"
                 .formatted(tableName, replicationId == null ? "" : " with id=" + replicationId));
       }
-      for (ReplicationStatus status : selected) {
-        DropReplicationRequest request =
-            DropReplicationRequest.newBuilder()
-                .setTableName(tableName)
-                .setReplicationId(status.getReplicationId())
-                .build();
-        awaitResult(
-            OperatorClient.fromClient(client)
-                .callMaster(ReplicationMethods.DROP_REPLICATION, request, true));
-        output.printProgress("Ended replication " + formatId(status) + ".");
+      selected.forEach(
+          status -> output.printProgress("Ended replication " + formatId(status) + "."));
+    }
+
+    /** The request's id 0 would select every replication. */
+    private long parseId(String text) {
+      if (!text.matches("[0-9a-f]{16}") || text.matches("0+")) {
+        throw new StoreException(
+            ErrorCode.NOT_FOUND,
+            "table '%s' has no replication with id=%s".formatted(tableName, text));
       }
+      return Long.parseUnsignedLong(text, 16);
     }
   }
 

@@ -20,6 +20,7 @@ import io.grpc.Channel;
 import io.regionstore.client.BulkWriter;
 import io.regionstore.client.ClientOptions;
 import io.regionstore.client.InvalidRequestException;
+import io.regionstore.client.OperatorClient;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Table;
@@ -37,7 +38,10 @@ import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.LocateResponse;
 import io.regionstore.protocol.OperatorMethods;
 import io.regionstore.protocol.ReadSnapshotRequest;
+import io.regionstore.protocol.ReplicationMethods;
+import io.regionstore.protocol.ReportReplicaRequest;
 import io.regionstore.protocol.SnapshotHandle;
+import io.regionstore.protocol.TableRequest;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Credential;
 import io.regionstore.rpc.NettyRuntime;
@@ -82,6 +86,50 @@ class SecureClusterTest {
   @AfterAll
   static void stopCluster() throws IOException {
     cluster.getProcesses().stop();
+  }
+
+  @Test
+  void onlyReplicaReportsAndTableAdministratorDropsReplication() {
+    cluster.executeAs("admin", "table create replicated --family f").expectSuccess();
+    cluster.createClient("replication", "replicated read");
+    cluster.createClient("forger", "replicated read");
+    cluster.createClient("owner", "replicated admin");
+    cluster
+        .executeAs(
+            "owner",
+            "replication create replicated --target-table replica --target-seeds %s --target-credential %s"
+                .formatted(
+                    cluster.getProcesses().formatSeeds(), cluster.getClientDirectory("admin")))
+        .expectSuccess();
+
+    try (var client =
+        RegionStoreClient.connect(
+            ClientOptions.forSeeds(cluster.getProcesses().formatSeeds())
+                .withCredential(Credential.load(cluster.getClientDirectory("forger"))))) {
+      OperatorClient forger = OperatorClient.fromClient(client);
+      TableRequest table = TableRequest.newBuilder().setTableName("replicated").build();
+      ReportReplicaRequest.Builder report =
+          ReportReplicaRequest.newBuilder().setTableName("replicated");
+      report
+          .getStatusBuilder()
+          .setReplicationId(
+              forger
+                  .callMaster(AdminMethods.DESCRIBE_TABLE, table, false)
+                  .join()
+                  .getReplicaTargets(0)
+                  .getReplicationId());
+      assertThat(forger.callMaster(ReplicationMethods.REPORT_REPLICA, report.build(), false))
+          .failsWithin(SecureTestCluster.TIMEOUT)
+          .withThrowableThat()
+          .withMessageContaining("reports as the client 'replication'");
+    }
+    assertThat(cluster.executeAs("forger", "replication status").expectSuccess())
+        .doesNotContain("replicated");
+    cluster
+        .executeAs("forger", "replication drop replicated")
+        .expectError(1, "lacks the admin right");
+    cluster.executeAs("owner", "replication drop replicated").expectSuccess();
+    cluster.executeAs("admin", "table drop replica --purge --yes").expectSuccess();
   }
 
   @Test

@@ -41,6 +41,7 @@ final class SecureTestCluster {
             directory,
             TestCluster.STABLE_OPTIONS,
             "--secure --gateway --region-servers 2 --file-servers 3",
+            "--set security.replication-credential=" + getClientDirectory("replication"),
             // No test may pass because of a periodic read.
             "--set security.rights-refresh-interval=1h");
     this.processes = LocalCluster.open(directory);

@@ -20,6 +20,8 @@ import io.regionstore.protocol.ChangeKeys;
 import io.regionstore.protocol.ChangeQuery;
 import io.regionstore.protocol.ChangeTokenContent;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.StreamHistories;
+import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
@@ -75,6 +77,10 @@ public final class ChangePoller implements ChangeReader, ChangePageReader {
   private ChangeTokenContent stream;
 
   private boolean wasStreamReplaced;
+
+  /** The schema with the most restarts among those of the pages. */
+  private @Nullable TableSchema newestSchema;
+
   private int runningCount;
   private int runningBacklogCount;
   private @Nullable CompletableFuture<List<ChangeStreamPage>> pendingPages;
@@ -222,6 +228,10 @@ public final class ChangePoller implements ChangeReader, ChangePageReader {
                 createExpiryError(
                     "changes of the keys %s after position=%d have expired"
                         .formatted(KeyRange.of(cursor), ChangeKeys.getWatermark(cursor)));
+          } else if (!tryAdvanceHistory(page.schema().getMessage())) {
+            failure =
+                createExpiryError(
+                    "the cluster has returned to a copy that lacks changes before the token");
           } else {
             pages.add(page);
           }
@@ -302,6 +312,32 @@ public final class ChangePoller implements ChangeReader, ChangePageReader {
       wasStreamReplaced = true;
       throw createExpiryError("it belongs to another table, or to a stream that was disabled");
     }
+    long startMicros = schema.getMessage().getChangeStreamStartMicros();
+    if (stream.getStartPosition() != 0 && stream.getStartPosition() < startMicros) {
+      throw createExpiryError(
+          "its start at position=%d precedes that of the stream, %s"
+              .formatted(
+                  stream.getStartPosition(),
+                  startMicros == StreamHistories.PENDING_START_MICROS
+                      ? "which is being enabled"
+                      : "at position=" + startMicros));
+    }
+  }
+
+  /** Returns false unless a page under {@code schema} continues the changes that have been read. */
+  private boolean tryAdvanceHistory(TableSchema schema) {
+    if (newestSchema != null
+        && StreamHistories.continuesHistory(
+            newestSchema, StreamHistories.getCurrentHistory(schema))) {
+      return true;
+    }
+    if (!stream.getHistoriesList().stream()
+        .allMatch(history -> StreamHistories.continuesHistory(schema, history))) {
+      return false;
+    }
+    newestSchema = schema;
+    stream = StreamHistories.advanceHistory(stream, schema);
+    return true;
   }
 
   private InvalidRequestException createExpiryError(String cause) {

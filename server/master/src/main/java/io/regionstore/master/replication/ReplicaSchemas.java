@@ -26,26 +26,52 @@ final class ReplicaSchemas {
 
   private ReplicaSchemas() {}
 
-  static void addTarget(TableSchema.Builder schema, ReplicaTarget target) {
+  static void addTarget(TableSchema.Builder schema, ReplicaTarget target, boolean isTentative) {
     checkEndpoint(
         target.getReplicationId(),
         target.getSeedsList(),
         target.getTableName(),
         target.getSerializedSize());
-    removeTargets(
-        schema,
-        other ->
-            other.getReplicationId() == target.getReplicationId()
-                || (other.getTableName().equals(target.getTableName())
-                    && other.getSeedsList().equals(target.getSeedsList())));
+    removeTargets(schema, other -> other.getReplicationId() == target.getReplicationId());
+    if (!isTentative || schema.getReplicaTargetsCount() == MAX_TARGET_COUNT) {
+      removeTargets(
+          schema,
+          other ->
+              other.getTableName().equals(target.getTableName())
+                  && other.getSeedsList().equals(target.getSeedsList()));
+    }
     checkArgument(
         schema.getReplicaTargetsCount() < MAX_TARGET_COUNT,
         "a table may have at most " + MAX_TARGET_COUNT + " replicas");
     schema.addReplicaTargets(target);
     if (schema.getChangeStreamId() == 0) {
-      SchemaRules.setChangeRetention(
+      SchemaRules.alterChangeRetention(
           schema, TimeUnit.MICROSECONDS.convert(DEFAULT_CHANGE_RETENTION));
     }
+  }
+
+  /**
+   * Returns {@code target} with the identity of its reporter. Throws if another one has reported.
+   *
+   * @param clusterId 0 if the reporter does not send it
+   * @param reporterName empty without TLS, and for a server of this cluster
+   */
+  static ReplicaTarget bindReporter(ReplicaTarget target, long clusterId, String reporterName) {
+    String advice = ": if the replica has %s, repeat 'replication create'";
+    checkArgument(
+        clusterId == 0 || target.getClusterId() == 0 || clusterId == target.getClusterId(),
+        "its replica is in another cluster, of which this one is a copy"
+            + advice.formatted("moved here"));
+    checkArgument(
+        reporterName.isEmpty()
+            || target.getReporterName().isEmpty()
+            || reporterName.equals(target.getReporterName()),
+        "its replica reports as the client '%s'".formatted(target.getReporterName())
+            + advice.formatted("another credential now"));
+    return target.toBuilder()
+        .setClusterId(clusterId == 0 ? target.getClusterId() : clusterId)
+        .setReporterName(reporterName.isEmpty() ? target.getReporterName() : reporterName)
+        .build();
   }
 
   static void removeTargets(TableSchema.Builder schema, Predicate<ReplicaTarget> isRemoved) {

@@ -11,6 +11,8 @@ import io.regionstore.protocol.DropReplicationRequest;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.PromoteReplicaRequest;
 import io.regionstore.protocol.ReplicaSource;
+import io.regionstore.protocol.ReplicaTarget;
+import io.regionstore.protocol.Replicas;
 import io.regionstore.protocol.ReplicationStatus;
 import io.regionstore.protocol.TableSchema;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +30,15 @@ public final class ReplicationAdmin {
 
   public CompletableFuture<TableSchema> addReplica(AddReplicaRequest request) {
     return tableAdmin.updateSchema(
-        request.getTableName(), schema -> ReplicaSchemas.addTarget(schema, request.getTarget()));
+        request.getTableName(),
+        schema -> {
+          ReplicaTarget.Builder target = request.getTarget().toBuilder().clearReporterName();
+          // Another client can take over the reports only from one that has stopped sending them.
+          Replicas.findTarget(schema, target.getReplicationId())
+              .filter(monitor::isReporting)
+              .ifPresent(known -> target.setReporterName(known.getReporterName()));
+          ReplicaSchemas.addTarget(schema, target.build(), request.getIsTentative());
+        });
   }
 
   /** For an existing replica, it only updates the seeds of its source. */

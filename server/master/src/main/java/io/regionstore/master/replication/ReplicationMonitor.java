@@ -1,8 +1,8 @@
 package io.regionstore.master.replication;
 
-import static io.regionstore.runtime.StoreException.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.regionstore.coordination.DeploymentCheck;
 import io.regionstore.master.clock.ClusterClock;
 import io.regionstore.master.membership.ServerMonitor;
 import io.regionstore.master.membership.ServerSession;
@@ -28,8 +28,11 @@ import io.regionstore.protocol.ReplicationStatus.State;
 import io.regionstore.protocol.ReportReplicaRequest;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.region.replication.SourceClients;
+import io.regionstore.rpc.CurrentCaller;
+import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.MetricSink;
+import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -40,6 +43,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -77,6 +81,8 @@ public final class ReplicationMonitor {
    */
   private final Map<Long, String> exchangeErrors = new HashMap<>();
 
+  private long clusterId;
+
   public ReplicationMonitor(
       MetadataStore store, ServerMonitor servers, TableAdmin tableAdmin, ClusterClock clock) {
     this.term = store.getTerm();
@@ -88,7 +94,18 @@ public final class ReplicationMonitor {
   }
 
   public void start(SourceClients clients) {
-    term.repeatTask(POLL_INTERVAL, "polling the replicas", () -> pollReplicas(clients));
+    term.runInBackground(
+        term.retry(() -> term.getContext().coordinationStore().read(DeploymentCheck.PATH))
+            .thenAccept(
+                stored -> {
+                  clusterId =
+                      stored
+                          .map(record -> DeploymentCheck.parseRecord(record).getDeploymentId())
+                          .orElse(0L);
+                  term.repeatTask(
+                      POLL_INTERVAL, "polling the replicas", () -> pollReplicas(clients));
+                }),
+        "reading the cluster's id");
     term.addCleanup(() -> clients.retainClients(Set.of()));
   }
 
@@ -99,17 +116,44 @@ public final class ReplicationMonitor {
 
   /** Handles the report of a target's master. */
   public CompletableFuture<TableSchema> recordReport(ReportReplicaRequest request) {
-    return store.read(
-        () -> {
-          TableSchema schema = state.getTable(request.getTableName()).getSchema();
-          long replicationId = request.getStatus().getReplicationId();
-          checkArgument(
-              Replicas.hasTarget(schema, replicationId),
-              "the source's table '%s' no longer has this replica".formatted(schema.getName()));
-          reportedReplicas.put(
-              replicationId, new Observation(request.getStatus(), term.getNowNanos()));
-          return schema;
-        });
+    long replicationId = request.getStatus().getReplicationId();
+    String reporterName = CurrentCaller.getCaller().identity().clientName();
+    Consumer<TableSchema.Builder> bindReporter =
+        schema -> {
+          ReplicaTarget target =
+              Replicas.findTarget(schema, replicationId)
+                  .orElseThrow(
+                      () ->
+                          new StoreException(
+                              ErrorCode.INVALID_ARGUMENT,
+                              "the source's table '%s' no longer has this replica"
+                                  .formatted(schema.getName())));
+          schema.setReplicaTargets(
+              schema.getReplicaTargetsList().indexOf(target),
+              ReplicaSchemas.bindReporter(target, request.getClusterId(), reporterName));
+        };
+    return store
+        .read(() -> state.getTable(request.getTableName()).getSchema())
+        .thenCompose(
+            schema -> {
+              TableSchema.Builder bound = schema.toBuilder();
+              bindReporter.accept(bound);
+              return bound.getReplicaTargetsList().equals(schema.getReplicaTargetsList())
+                  ? completedFuture(schema)
+                  : tableAdmin.updateSchema(schema.getName(), bindReporter);
+            })
+        .thenApply(
+            schema -> {
+              reportedReplicas.put(
+                  replicationId, new Observation(request.getStatus(), term.getNowNanos()));
+              return schema;
+            });
+  }
+
+  /** Returns false once {@code target} has not reported for {@link #REPORT_TIMEOUT}. */
+  boolean isReporting(ReplicaTarget target) {
+    Observation report = reportedReplicas.get(target.getReplicationId());
+    return report == null || term.getNowNanos() - report.timeNanos <= REPORT_TIMEOUT.toNanos();
   }
 
   public List<ReplicationStatus> describeReplications() {
@@ -362,6 +406,7 @@ public final class ReplicationMonitor {
         ReportReplicaRequest.newBuilder()
             .setTableName(source.getTableName())
             .setStatus(describeReplica(schema))
+            .setClusterId(clusterId)
             .build();
     lastExchanges.put(
         replicationId,
@@ -385,6 +430,9 @@ public final class ReplicationMonitor {
   }
 
   private CompletableFuture<Void> adoptSchema(TableSchema replica, TableSchema source) {
+    if (Replicas.isFollowing(replica)) {
+      Replicas.checkHistory(replica.getReplicaSource(), source);
+    }
     Predicate<TableSchema> isOutdated =
         schema ->
             schema.getTableId() == replica.getTableId()

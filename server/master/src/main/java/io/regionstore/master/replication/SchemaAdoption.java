@@ -8,6 +8,7 @@ import io.regionstore.protocol.FamilySchema;
 import io.regionstore.protocol.ReplicaSegment;
 import io.regionstore.protocol.RetentionRule;
 import io.regionstore.protocol.SchemaProgress;
+import io.regionstore.protocol.StreamHistories;
 import io.regionstore.protocol.TableSchema;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -90,7 +91,9 @@ final class SchemaAdoption {
     schema
         .setMaxRegionSizeBytes(source.getMaxRegionSizeBytes())
         .setSeriesPrefixLength(source.getSeriesPrefixLength())
-        .setHasMillisecondTimestamps(source.getHasMillisecondTimestamps());
+        .setHasMillisecondTimestamps(source.getHasMillisecondTimestamps())
+        .getReplicaSourceBuilder()
+        .setHistory(StreamHistories.getCurrentHistory(source));
     SchemaRules.setChangeRetention(schema, source.getChangeRetentionMicros());
   }
 

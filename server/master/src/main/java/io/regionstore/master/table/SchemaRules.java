@@ -13,6 +13,7 @@ import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.Replicas;
 import io.regionstore.protocol.RetentionRule;
 import io.regionstore.protocol.RetiredRules;
+import io.regionstore.protocol.StreamHistories;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.protocol.TableSchemaOrBuilder;
 import io.regionstore.runtime.ErrorCode;
@@ -39,15 +40,6 @@ public final class SchemaRules {
 
   /** Holds over 5,000 changes to one family's simple rule, or one to the longest rule of all. */
   private static final int MAX_RETIRED_RULES_BYTES = 256 << 10;
-
-  /** A table is created in one turn of the master's event loop, which must stay short. */
-  private static final int MAX_SPLIT_KEY_COUNT = 50_000;
-
-  /**
-   * A table is created in one metadata write, of at most 64 MiB. That holds each key twice, and
-   * about 80 more bytes per region.
-   */
-  private static final int MAX_TOTAL_SPLIT_KEY_BYTES = 8 << 20;
 
   private SchemaRules() {}
 
@@ -99,7 +91,7 @@ public final class SchemaRules {
       setSeriesPrefixLength(schema, request.getSeriesPrefixLength());
     }
     if (request.hasChangeRetentionMicros()) {
-      setChangeRetention(schema, request.getChangeRetentionMicros());
+      alterChangeRetention(schema, request.getChangeRetentionMicros());
     }
     retireChangedRules(current, schema, clock);
     return schema.build();
@@ -159,12 +151,12 @@ public final class SchemaRules {
   /** Returns the ranges into which {@code splitKeys}, in any order, divide the key space. */
   static List<KeyRange> divideKeySpace(List<ByteString> splitKeys) {
     checkArgument(
-        splitKeys.size() <= MAX_SPLIT_KEY_COUNT,
-        splitKeys.size() + " split keys exceed the limit of " + MAX_SPLIT_KEY_COUNT);
+        splitKeys.size() <= Limits.MAX_SPLIT_KEY_COUNT,
+        splitKeys.size() + " split keys exceed the limit of " + Limits.MAX_SPLIT_KEY_COUNT);
     Limits.checkLength(
         "list of split keys",
         splitKeys.stream().mapToLong(ByteString::size).sum(),
-        MAX_TOTAL_SPLIT_KEY_BYTES);
+        Limits.MAX_TOTAL_SPLIT_KEY_BYTES);
     var ranges = new ArrayList<KeyRange>();
     ByteString startKey = ByteString.EMPTY;
     for (ByteString splitKey : splitKeys.stream().sorted(KeyRange.KEY_ORDER).toList()) {
@@ -202,6 +194,16 @@ public final class SchemaRules {
     if (schema.hasReplicaSource() || schema.getReplicaTargetsCount() > 0) {
       features.checkEnabled(Feature.REPLICATION);
     }
+  }
+
+  /** As {@link #setChangeRetention}, for a table that may have had writes without a stream. */
+  public static void alterChangeRetention(TableSchema.Builder schema, long retentionMicros) {
+    if (retentionMicros == 0) {
+      schema.clearChangeStreamStartMicros();
+    } else if (schema.getChangeStreamId() == 0) {
+      schema.setChangeStreamStartMicros(StreamHistories.PENDING_START_MICROS);
+    }
+    setChangeRetention(schema, retentionMicros);
   }
 
   /**

@@ -10,7 +10,8 @@ import java.util.random.RandomGenerator;
  * Keeps one version from naming two sets of families. A cluster that returns to a copy of its
  * directories assigns the discarded family ids again, and only the version of a request shows that
  * its client has cached those. Neither the stored state nor a clock tells the two histories apart,
- * so a change to the set of families skips a random number of versions.
+ * so a change to the set of families, or of the restarts of a stream, skips a random number of
+ * versions.
  */
 final class SchemaVersions {
   /** Leaves the upper half of the positive versions to increments of 1. */
@@ -30,12 +31,13 @@ final class SchemaVersions {
     lastInheritedTableId = store.getState().getCounters().getLastTableId();
   }
 
-  /** Returns {@code next}, with a higher version if its families differ from {@code current}'s. */
+  /** Returns {@code next}, with a higher version if its families or restarts have changed. */
   TableSchema randomizeVersion(TableSchema current, TableSchema next) {
     int skipBound = (MAX_SKIPPED_VERSION - next.getVersion()) / SKIP_DIVISOR;
     return next.getTableId() > lastInheritedTableId
             || skipBound <= 0
-            || listFamilyIds(current).equals(listFamilyIds(next))
+            || (listFamilyIds(current).equals(listFamilyIds(next))
+                && current.getRestartCount() == next.getRestartCount())
         ? next
         : next.toBuilder().setVersion(next.getVersion() + random.nextInt(skipBound)).build();
   }

@@ -18,6 +18,7 @@ import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.PendingSchemaChange;
 import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.StreamHistories;
 import io.regionstore.protocol.TableList;
 import io.regionstore.protocol.TableRequest;
 import io.regionstore.protocol.TableSchema;
@@ -85,7 +86,8 @@ public final class TableAdmin {
     return changesByTableName
         .submitTask(
             tableName, () -> store.transact(edit -> putChangedSchema(tableName, change, edit)))
-        .thenCompose(this::awaitVisible);
+        .thenCompose(this::awaitVisible)
+        .thenCompose(this::finishStreamStart);
   }
 
   private TableSchema putChangedSchema(
@@ -119,7 +121,8 @@ public final class TableAdmin {
                             TableIds.getRequestedTable(
                                 state, request.getTableName(), request.getTableId()))
                     .thenCompose(table -> commitAlteration(table, request)))
-        .thenCompose(this::awaitVisible);
+        .thenCompose(this::awaitVisible)
+        .thenCompose(this::finishStreamStart);
   }
 
   public CompletableFuture<Empty> dropTable(DropTableRequest request) {
@@ -158,6 +161,55 @@ public final class TableAdmin {
             request.getTableName().equals(MetadataRegion.SCHEMA.getName())
                 ? MetadataRegion.SCHEMA
                 : state.getTable(request.getTableName()).getSchema());
+  }
+
+  /**
+   * Call it at the start of a term, before any server joins.
+   *
+   * @param mayFollowRestart whether every process of the cluster may have stopped since the last
+   *     term. See {@link StreamHistories}
+   */
+  public CompletableFuture<Void> resumeStreams(boolean mayFollowRestart) {
+    List<TableRecord> tables =
+        state.getTables().stream()
+            .filter(table -> table.getSchema().getChangeStreamId() != 0)
+            .toList();
+    return Futures.awaitAll(
+            tables.stream()
+                .filter(_ -> mayFollowRestart)
+                .map(table -> store.update(edit -> addRestart(table, edit)))
+                .toList())
+        .thenCompose(this::awaitVisible)
+        .thenCompose(
+            _ ->
+                Futures.awaitAll(
+                    tables.stream().map(table -> finishStreamStart(table.getSchema())).toList()));
+  }
+
+  private void addRestart(TableRecord table, MetadataEdit edit) {
+    TableSchema current = table.getSchema();
+    TableSchema.Builder next = current.toBuilder().setVersion(current.getVersion() + 1);
+    StreamHistories.addRestart(
+        next, store.getTerm().getContext().environment().getRandom().nextInt());
+    edit.putRow(
+        MetadataRows.of(
+            table.toBuilder().setSchema(versions.randomizeVersion(current, next.build())).build()));
+  }
+
+  /** A server acknowledges writes without changes until it has {@code visible}, or is fenced. */
+  private CompletableFuture<TableSchema> finishStreamStart(TableSchema visible) {
+    if (visible.getChangeStreamStartMicros() != StreamHistories.PENDING_START_MICROS) {
+      return completedFuture(visible);
+    }
+    return updateSchema(
+        visible.getName(),
+        schema -> {
+          if (schema.getTableId() == visible.getTableId()
+              && schema.getChangeStreamId() == visible.getChangeStreamId()
+              && schema.getChangeStreamStartMicros() == StreamHistories.PENDING_START_MICROS) {
+            schema.setChangeStreamStartMicros(clock.estimateTimeMicros());
+          }
+        });
   }
 
   private <T> CompletableFuture<T> awaitVisible(T result) {

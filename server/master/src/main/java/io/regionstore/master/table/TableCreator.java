@@ -152,6 +152,8 @@ public final class TableCreator {
         beginCreation(
             Replicas.clearReplication(snapshot.getSchema())
                 .setName(request.getNewTableName())
+                .setChangeStreamStartMicros(
+                    snapshot.getSchema().getChangeStreamId() == 0 ? 0 : clock.estimateTimeMicros())
                 .build(),
             request.getRequestId(),
             snapshots.streamRegionRecords(snapshotId, /* startIndex= */ 0),

@@ -1,10 +1,14 @@
 package io.regionstore.region.maintenance;
 
+import static java.util.Objects.requireNonNull;
+
 import io.regionstore.metadata.ChangeHistories;
 import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.protocol.ChangeFile;
 import io.regionstore.protocol.ChangeHistory;
+import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.JobOutput;
+import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.region.commit.CommitQueue;
@@ -17,11 +21,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Discards expired changes, whatever the consumers have read, and concatenates small change files.
- * It runs at most one task of each kind. Owned by the event loop.
+ * Changes expire only from files, so it also flushes a table whose memtables keep them for long. It
+ * runs at most one task of each kind. Owned by the event loop.
  */
 public final class ChangeHistoryMaintainer {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
@@ -36,16 +45,23 @@ public final class ChangeHistoryMaintainer {
   /** Files that may be concatenated. In the current window, they also have one merge count. */
   private record FileGroup(long windowIndex, int mergeCount) {}
 
+  /** A table had unflushed entries at {@code timeNanos}, when the log ended at {@code lsn}. */
+  private record UnflushedMark(long lsn, long timeNanos) {}
+
   private final HostContext host;
+  private final Flusher flusher;
   private final CommitQueue commitQueue;
   private final JobCommitter jobCommitter;
   private final RegionCursor cursor;
+  private final Map<Long, UnflushedMark> marksByTableId = new TreeMap<>();
+  private CompletableFuture<Void> lastFlush = Futures.completedVoid();
   private CompletableFuture<Void> lastExpiry = Futures.completedVoid();
   private CompletableFuture<Void> lastConcatenation = Futures.completedVoid();
 
   public ChangeHistoryMaintainer(
-      HostContext host, CommitQueue commitQueue, JobCommitter jobCommitter) {
+      HostContext host, CommitQueue commitQueue, JobCommitter jobCommitter, Flusher flusher) {
     this.host = host;
+    this.flusher = flusher;
     this.commitQueue = commitQueue;
     this.jobCommitter = jobCommitter;
     cursor = new RegionCursor(host.regions());
@@ -56,10 +72,16 @@ public final class ChangeHistoryMaintainer {
   }
 
   private void runCheck() {
+    List<Region> nextRegions = cursor.takeNextRegions();
+    nextRegions.forEach(this::markUnflushedChanges);
+    if (lastFlush.isDone() && !host.hasRestriction(GrowthRestriction.NO_FLUSHES)) {
+      lastFlush =
+          Futures.awaitAll(
+              List.copyOf(marksByTableId.keySet()).stream().map(this::flushIfDue).toList());
+      Futures.logFailure(lastFlush, "Flushing changes for their expiry");
+    }
     List<Region> regions =
-        cursor.takeNextRegions().stream()
-            .filter(region -> region.getRecord().hasChangeHistory())
-            .toList();
+        nextRegions.stream().filter(region -> region.getRecord().hasChangeHistory()).toList();
     if (lastExpiry.isDone() && regions.stream().anyMatch(this::isExpiryDue)) {
       lastExpiry =
           commitQueue.runExclusively(
@@ -81,6 +103,41 @@ public final class ChangeHistoryMaintainer {
         }
       }
     }
+  }
+
+  private void markUnflushedChanges(Region region) {
+    if (region.getOldestUnflushedLsn() != Region.NO_LSN
+        && getRetentionMicros(region.getTableId()) > 0) {
+      marksByTableId.putIfAbsent(
+          region.getTableId(),
+          new UnflushedMark(
+              host.log().getLastLsn(), host.environment().getEventLoop().getMonotonicNanos()));
+    }
+  }
+
+  private CompletableFuture<Void> flushIfDue(long tableId) {
+    UnflushedMark mark = requireNonNull(marksByTableId.get(tableId));
+    long ageNanos = host.environment().getEventLoop().getMonotonicNanos() - mark.timeNanos;
+    long retentionMicros = getRetentionMicros(tableId);
+    if (TimeUnit.NANOSECONDS.toMicros(ageNanos) < retentionMicros / WINDOWS_PER_RETENTION) {
+      return Futures.completedVoid();
+    }
+    marksByTableId.remove(tableId);
+    Supplier<List<Region>> listRegions =
+        () ->
+            host.regions().listOverlapping(tableId, KeyRange.ALL).stream()
+                .filter(Region::isOnline)
+                .toList();
+    return retentionMicros > 0
+            && listRegions.get().stream()
+                .anyMatch(region -> region.hasUnflushedEntriesThrough(mark.lsn))
+        ? flusher.flushRegions(listRegions)
+        : Futures.completedVoid();
+  }
+
+  private long getRetentionMicros(long tableId) {
+    TableSchema schema = host.cluster().findSchema(tableId);
+    return schema == null ? 0 : schema.getChangeRetentionMicros();
   }
 
   private boolean isExpiryDue(Region region) {

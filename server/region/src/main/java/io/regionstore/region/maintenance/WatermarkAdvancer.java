@@ -40,7 +40,10 @@ public final class WatermarkAdvancer {
   public boolean refreshWatermark(Region region) {
     long watermark = region.computeChangeWatermark();
     long ageMicros = host.cluster().getClusterTimes().trustedMicros() - watermark;
-    if ((ageMicros > INTERVAL_MICROS || region.hasChangesAbove(watermark))
+    // A replica's complete position is a start time for the changes that it lacks.
+    long startMicros = host.getSchema(region.getTableId()).getChangeStreamStartMicros();
+    boolean precedesStream = watermark < startMicros && startMicros - watermark <= ageMicros;
+    if ((ageMicros > INTERVAL_MICROS || precedesStream || region.hasChangesAbove(watermark))
         && waitingRegions.add(region)
         && waitingRegions.size() == 1) {
       lastCommit =
@@ -48,7 +51,7 @@ public final class WatermarkAdvancer {
               .thenCompose(_ -> commitQueue.runExclusively(this::commitWatermarks));
       Futures.logFailure(lastCommit, "Advancing the watermarks of change streams");
     }
-    return ageMicros > 2 * INTERVAL_MICROS;
+    return ageMicros > 2 * INTERVAL_MICROS || precedesStream;
   }
 
   /** Completes after the scheduled commit, or after a short timeout. */

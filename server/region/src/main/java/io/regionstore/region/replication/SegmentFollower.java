@@ -11,6 +11,7 @@ import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.PackedChanges;
 import io.regionstore.protocol.ReplicaClock;
 import io.regionstore.protocol.ReplicaSegment;
+import io.regionstore.protocol.ReplicaSource;
 import io.regionstore.protocol.Replicas;
 import io.regionstore.protocol.SchemaProgress;
 import io.regionstore.protocol.TableSchema;
@@ -220,6 +221,10 @@ final class SegmentFollower {
 
   /** It discards a page that would have to wait, because the page's memory is shared. */
   private CompletableFuture<Boolean> handlePage(ChangeStreamPage page, ReplicaClock requestTime) {
+    TableSchema schema = replica.requireSchema();
+    if (!hasAdoptedHistory(schema.getReplicaSource(), page.schema().getMessage())) {
+      return completedFuture(false);
+    }
     if (page.result().getIsExpired()) {
       restartCopy(segment.getCopyGeneration());
       return completedFuture(true);
@@ -229,7 +234,6 @@ final class SegmentFollower {
       divideSegment(remainder.get());
       return completedFuture(true);
     }
-    TableSchema schema = replica.requireSchema();
     Optional<SchemaBarrier> barrier = SchemaBarrier.findInPage(page, schema);
     ChangeStreamPage applied = barrier.map(SchemaBarrier::prefix).orElse(page);
     ChangeResult result = applied.result();
@@ -244,6 +248,13 @@ final class SegmentFollower {
               recordPage(applied, barrier, requestTime, schema);
               return barrier.isPresent() || page.hasBacklog();
             });
+  }
+
+  /** The master records a restart of the source before any row has a change from after it. */
+  private static boolean hasAdoptedHistory(ReplicaSource source, TableSchema sourceSchema) {
+    Replicas.checkHistory(source, sourceSchema);
+    return source.getHistory().getRestartCount() == sourceSchema.getRestartCount()
+        || source.getSchemaVersion() >= sourceSchema.getVersion();
   }
 
   private void recordPage(

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.regionstore.fileservice.FileService;
 import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.FileReferences;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.region.commit.CommitQueue;
@@ -143,7 +144,7 @@ public final class RegionOpener {
   CompletableFuture<Void> loadFileRecords(List<RegionRecord> records) {
     return fileService.loadSealedRecords(
         records.stream()
-            .flatMap(record -> record.getFilesList().stream())
+            .flatMap(record -> FileReferences.listAllFiles(record).stream())
             .map(FileReference::getFileId)
             .collect(Collectors.toSet()));
   }

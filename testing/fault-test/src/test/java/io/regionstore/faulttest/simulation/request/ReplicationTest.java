@@ -14,13 +14,17 @@ import io.regionstore.client.TableChange;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
 import io.regionstore.protocol.Limits;
+import io.regionstore.protocol.ReplicaTarget;
+import io.regionstore.protocol.ReplicationMethods;
 import io.regionstore.protocol.ReplicationStatus;
 import io.regionstore.protocol.ReplicationStatus.State;
+import io.regionstore.protocol.ReportReplicaRequest;
 import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -373,6 +377,56 @@ class ReplicationTest extends ReplicationScenario {
     createReplica();
     assertEqualTables();
     assertThat(getStatus(sourceEndpoint).getState()).isEqualTo(State.FOLLOWING);
+  }
+
+  @Test
+  void followsAfterConcurrentCreations() {
+    source.put("a", "1");
+    List<CompletableFuture<Long>> creations =
+        IntStream.rangeClosed(1, 4)
+            .mapToObj(
+                id ->
+                    source
+                        .cluster
+                        .createEndpoint("source-operator-" + id, TABLE)
+                        .createReplica(
+                            target.cluster.createEndpoint("target-operator-" + id, TABLE), id))
+            .toList();
+
+    assertThat(creations.stream().map(source::await).distinct()).hasSize(1);
+    assertEqualTables();
+    assertThat(source.getSchema().getReplicaTargetsList()).hasSize(1);
+  }
+
+  @Test
+  void replacesTargetOfDroppedReplica() {
+    createReplica();
+    target.await(target.admin.dropTable(TABLE));
+
+    source.await(sourceEndpoint.createReplica(targetEndpoint, 2));
+
+    assertThat(source.getSchema().getReplicaTargetsList())
+        .extracting(ReplicaTarget::getReplicationId)
+        .containsExactly(2L);
+  }
+
+  @Test
+  void rejectsReportFromCopyOfTargetCluster() {
+    createReplica();
+    simulation.runFor(SETTLING_TIME);
+    source.cluster.partitionFrom(target.cluster);
+    simulation.runFor(Duration.ofSeconds(15));
+    ReportReplicaRequest report =
+        ReportReplicaRequest.newBuilder()
+            .setTableName(TABLE)
+            .setStatus(ReplicationStatus.newBuilder().setReplicationId(1).setState(State.PROMOTED))
+            .setClusterId(-1)
+            .build();
+
+    source.assertRejected(
+        sourceEndpoint.client().callMaster(ReplicationMethods.REPORT_REPLICA, report, false),
+        "is a copy");
+    assertThat(getStatus(sourceEndpoint).getState()).isEqualTo(State.FAILING);
   }
 
   private int countSegments() {
