@@ -94,7 +94,8 @@ public interface AsyncTable {
 
   /**
    * Applies each mutation atomically and independently, and those of one key in list order, up to
-   * the first that fails. The future never fails: <b>check the result</b> for each row's outcome.
+   * the first that fails without being merely invalid. The future never fails: <b>check the
+   * result</b> for each row's outcome.
    */
   CompletableFuture<BatchResult> mutateBatch(List<RowMutation> mutations);
 

@@ -6,8 +6,8 @@ import java.util.concurrent.CompletableFuture;
  * Streams mutations to a table with bounded memory. Thread-safe.
  *
  * <p>Mutations of one row take effect in the order in which they were added, across any retries. If
- * one fails, those that wait behind it are rejected, and later ones wait until it can no longer be
- * applied.
+ * one fails without being merely invalid, those that wait behind it are rejected, and later ones
+ * wait until it can no longer be applied.
  *
  * <p>Under a rate limit or behind a backlog that is draining, a row waits beyond the operation
  * timeout.

@@ -8,8 +8,8 @@ import java.util.List;
  */
 public sealed interface Change {
   /**
-   * Rises with each change of a key. It is the cluster time of the change in microseconds, except
-   * that it never falls when the clocks do.
+   * Never falls from one change of a key to the next. It is the cluster time of the change in
+   * microseconds, except that it never falls when the clocks do.
    */
   long position();
 

@@ -14,19 +14,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Finds a coordinator whose data has diverged, which clients notice only by chance.
- *
- * <p>A tree is read one record at a time, and a cluster with a replica never stops writing. So a
- * record that is written during a sample can differ in that sample. A diverged one differs in all.
- */
+/** Finds a coordinator whose data has diverged, which clients notice only by chance. */
 final class CoordinatorComparison {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final int SESSION_TIMEOUT_MILLIS = 20_000;
@@ -35,10 +28,10 @@ final class CoordinatorComparison {
   /** ZooKeeper's own records, and the disk epochs, which change in an idle cluster too. */
   private static final Set<String> SKIPPED_PATHS = Set.of("/zookeeper", "/file-service/servers");
 
-  /** The paths that have differed in every complete sample, or null before the first one. */
-  private @Nullable Set<String> differingPaths;
+  /** The paths that differed in the last complete sample, or null before the first one. */
+  private @Nullable List<String> differingPaths;
 
-  /** Waits until each record has been equal on all {@code coordinators}, or throws. */
+  /** Waits until every one of {@code coordinators} holds the same records, or throws. */
   static void awaitEqualData(List<ProcessStatus> coordinators) {
     var comparison = new CoordinatorComparison();
     if (!Polling.waitUntil(
@@ -53,30 +46,26 @@ final class CoordinatorComparison {
     }
   }
 
-  /**
-   * Compares one tree of each coordinator, unless one is empty. Returns whether each path has now
-   * been equal in at least one complete sample.
-   */
+  /** Returns whether {@code sample} has the tree of each coordinator, and all are equal. */
   boolean addSample(List<Optional<Map<String, String>>> sample) {
     if (sample.stream().anyMatch(Optional::isEmpty)) {
       return false;
     }
     List<Map<String, String>> trees = sample.stream().map(Optional::orElseThrow).toList();
-    if (differingPaths == null) {
-      differingPaths =
-          trees.stream()
-              .flatMap(tree -> tree.keySet().stream())
-              .collect(Collectors.toCollection(TreeSet::new));
-    }
-    differingPaths.removeIf(
-        path -> trees.stream().map(tree -> tree.get(path)).distinct().count() == 1);
+    differingPaths =
+        trees.stream()
+            .flatMap(tree -> tree.keySet().stream())
+            .distinct()
+            .filter(path -> trees.stream().map(tree -> tree.get(path)).distinct().count() > 1)
+            .sorted()
+            .toList();
     return differingPaths.isEmpty();
   }
 
   String describeDifference() {
     return differingPaths == null
         ? "no attempt could read all of them"
-        : "path_count=%d differed in every attempt, starting with %s"
+        : "path_count=%d differed in the last attempt, starting with %s"
             .formatted(
                 differingPaths.size(), differingPaths.stream().limit(MAX_REPORTED_PATHS).toList());
   }
@@ -113,15 +102,11 @@ final class CoordinatorComparison {
 
   private static void readSubtree(ZooKeeper client, String path, Map<String, String> records)
       throws KeeperException, InterruptedException {
-    try {
-      var stat = new Stat();
-      byte[] value = Objects.requireNonNullElse(client.getData(path, false, stat), new byte[0]);
-      records.put(path, stat.getVersion() + ":" + HexFormat.of().formatHex(value));
-      if (stat.getNumChildren() > 0) {
-        readChildren(client, path, records);
-      }
-    } catch (KeeperException.NoNodeException deletedAfterListing) {
-      records.remove(path);
+    var stat = new Stat();
+    byte[] value = Objects.requireNonNullElse(client.getData(path, false, stat), new byte[0]);
+    records.put(path, stat.getVersion() + ":" + HexFormat.of().formatHex(value));
+    if (stat.getNumChildren() > 0) {
+      readChildren(client, path, records);
     }
   }
 }

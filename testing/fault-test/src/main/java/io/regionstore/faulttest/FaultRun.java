@@ -5,6 +5,7 @@ import io.regionstore.faulttest.history.History;
 import io.regionstore.launcher.ClusterOptions;
 import io.regionstore.launcher.ProcessStatus;
 import io.regionstore.launcher.Role;
+import io.regionstore.launcher.Signal;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
 import java.time.Duration;
@@ -60,6 +61,7 @@ final class FaultRun {
   private final Consumer<String> progressListener;
   private final WorkloadRun workload;
   private final FaultInjector injector;
+  private final boolean hasReplica;
 
   FaultRun(
       FaultyCluster cluster,
@@ -73,6 +75,7 @@ final class FaultRun {
     this.history = history;
     this.random = faults.random();
     this.kinds = faults.kinds();
+    this.hasReplica = followers == WorkloadRun.Followers.REPLICA;
     this.progressListener = progressListener;
     this.workload = new WorkloadRun(runtime, history, TABLE_NAME, followers);
     this.injector = new FaultInjector(cluster, runtime.getAdmin(), random, faults.isExempt());
@@ -107,6 +110,9 @@ final class FaultRun {
         () -> {},
         () -> {
           workload.awaitCleanup();
+          if (hasReplica) {
+            pauseWriters();
+          }
           CoordinatorComparison.awaitEqualData(cluster.listProcesses(Role.COORDINATOR));
           checkForCrashes();
           // The audit then reads from the disks alone, after all deletions.
@@ -121,6 +127,15 @@ final class FaultRun {
   void runWithoutPowerLoss(Duration duration, Step afterRound)
       throws IOException, InterruptedException {
     runAndAudit(duration, afterRound, this::checkForCrashes);
+  }
+
+  /** A cluster with a replica never stops writing, so its coordinators' trees are rarely equal. */
+  private void pauseWriters() throws IOException {
+    for (Role role : List.of(Role.MASTER, Role.REGION_SERVER)) {
+      for (ProcessStatus process : cluster.listProcesses(role)) {
+        cluster.signalProcess(process.name(), Signal.STOP);
+      }
+    }
   }
 
   /** A cluster that does not recover ends the run early. */

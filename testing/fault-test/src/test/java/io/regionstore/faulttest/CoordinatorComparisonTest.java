@@ -11,9 +11,11 @@ class CoordinatorComparisonTest {
   private final CoordinatorComparison comparison = new CoordinatorComparison();
 
   @Test
-  void acceptsRecordsThatAreEqualInDifferentSamples() {
+  void requiresAllRecordsToBeEqualInOneSample() {
     assertThat(addSample(Map.of("/a", "1", "/b", "1"), Map.of("/a", "2", "/b", "1"))).isFalse();
-    assertThat(addSample(Map.of("/a", "2", "/b", "1"), Map.of("/a", "2", "/b", "2"))).isTrue();
+    assertThat(addSample(Map.of("/a", "2", "/b", "1"), Map.of("/a", "2", "/b", "2"))).isFalse();
+    assertThat(addSample(Map.of("/a", "2", "/c", "1"), Map.of("/a", "2"))).isFalse();
+    assertThat(addSample(Map.of("/a", "2", "/c", "1"), Map.of("/a", "2", "/c", "1"))).isTrue();
   }
 
   @Test
