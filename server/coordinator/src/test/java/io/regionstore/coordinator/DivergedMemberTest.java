@@ -23,6 +23,7 @@ import org.apache.zookeeper.txn.DeleteTxn;
 import org.apache.zookeeper.txn.TxnDigest;
 import org.apache.zookeeper.txn.TxnHeader;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -191,6 +192,16 @@ class DivergedMemberTest extends EnsembleFixture {
     ensemble.startMembers(0, 1, 2);
 
     assertRecovered("/later-0");
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void servesAfterUpgradeWithOneLaggingAndOneAbsentMember() throws IOException {
+    stopBeforeUpgradeWithLaggingMember();
+
+    ensemble.startMembers(0, 2);
+
+    assertNotServing(0, 2);
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.regionstore.fileservice.wire.NoContent;
 import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.simulation.SimulatedDisk;
 import io.regionstore.simulation.SimulatedDisk.FailureMode;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -110,6 +111,18 @@ class FailedDiskTest {
 
     assertThat(cluster.awaitFailure(cluster.call(client, target, FileMethods.COPY, request)))
         .hasMessageContaining(SimulatedDisk.IO_ERROR_MESSAGE);
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void servesWithoutRestartAfterDiskReturnsEmpty() {
+    injectFault(DiskFault.ALL_CALLS_FAIL);
+    target.disk.wipe();
+
+    recoverDisk();
+    cluster.runForSeconds(60);
+
+    assertThat(target.server.findUnreadyReason()).isPresent();
   }
 
   @Test
