@@ -25,4 +25,4 @@ No test covers the new code of a failed split, merge, flush or compaction, or of
 
 ## Tests
 
-`CallOutcomeTest`, `NodeServicesTest#reportsUnknownOutcomeOfDeclarationThatIsPartlyStored` and `AdminTest#checkTimesOutWhileMasterKeepsFailingSlowly`.
+`UndropOutcomeTest` on real processes, `CallOutcomeTest`, `NodeServicesTest#reportsUnknownOutcomeOfDeclarationThatIsPartlyStored` and `AdminTest#checkTimesOutWhileMasterKeepsFailingSlowly`.

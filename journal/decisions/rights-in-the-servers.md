@@ -29,7 +29,7 @@ The main code lost about 1,590 lines and gained 1,330.
 
 - An outdated process would let a revoked administrator grant again. `PolicyStore` checks the policy that it replaces.
 - A fenced region server passes `Locate` to the master with its own credential. It now forwards the caller.
-- A standby or a resumed server would deny a client whose grant has returned, and clients do not retry a denial. A standby reads the policy first, and a server whose periodic read is 1 s overdue denies with `UNAVAILABLE`. A server that is fenced within 2 s of its last read can still deny wrongly until then.
+- A standby or a resumed server would deny a client whose grant has returned, and clients do not retry a denial. A standby reads the policy first, and a server whose periodic read is 1 s overdue denies with `UNAVAILABLE`. That [was not enough](../bugs/fenced-server-denies-granted-right.md).
 - Servers of 0.2.0 respond to an unknown control frame with an error, and then run the request with every right. The caller closes such a connection. Those of 0.3.0 close it themselves.
 - The first version read the policy during a failover with the session of the periodic read, which could still be waiting for a lost coordinator. It now uses the role's own.
 

@@ -4,6 +4,7 @@ import io.regionstore.client.internal.write.BufferedBulkWriter;
 import io.regionstore.protocol.ChangeCursor;
 import io.regionstore.protocol.ReplicaSource;
 import io.regionstore.rpc.RpcMethod;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -43,4 +44,10 @@ public interface OperatorClient extends RegionStoreClient {
    */
   CompletableFuture<ChangeStreamPage> readSourcePage(
       ReplicaSource source, ChangeCursor cursor, boolean isSmall);
+
+  /** The result of {@link #alterTableWithUndo}. */
+  record Alteration(TableDefinition table, List<SnapshotInfo> undoSnapshots) {}
+
+  /** Alters a table, and finds the undo snapshot that this call has taken, if any. Blocks. */
+  Alteration alterTableWithUndo(String tableName, List<TableChange> changes);
 }

@@ -10,6 +10,7 @@ import io.regionstore.client.CheckResult;
 import io.regionstore.client.ClockInfo;
 import io.regionstore.client.ClusterSummary;
 import io.regionstore.client.NodeInfo;
+import io.regionstore.client.OperatorClient;
 import io.regionstore.client.PruneResult;
 import io.regionstore.client.RegionInfo;
 import io.regionstore.client.SnapshotInfo;
@@ -34,7 +35,6 @@ import io.regionstore.protocol.AlterTableRequest;
 import io.regionstore.protocol.BackupJobSpec;
 import io.regionstore.protocol.BackupMethods;
 import io.regionstore.protocol.CompactTableRequest;
-import io.regionstore.protocol.CreateSnapshotRequest;
 import io.regionstore.protocol.CreateTableRequest;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.DeclareNodeLostRequest;
@@ -107,21 +107,45 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
   @Override
   public CompletableFuture<TableDefinition> alterTable(
       String tableName, List<TableChange> changes, UndoMode undoMode) {
+    AlterTableRequest.Builder request = encodeAlteration(tableName, changes, undoMode);
+    return caller.startCall(admin -> submitAlteration(admin, request));
+  }
+
+  CompletableFuture<OperatorClient.Alteration> alterTableWithUndo(
+      String tableName, List<TableChange> changes) {
+    AlterTableRequest.Builder request = encodeAlteration(tableName, changes, UndoMode.SNAPSHOT);
+    return caller.startCall(
+        admin ->
+            submitAlteration(admin, request)
+                .thenCompose(
+                    table ->
+                        new SnapshotCalls(admin)
+                            .findUndoSnapshots(request.getRequestId())
+                            // The change has committed, whatever this read does.
+                            .exceptionally(failure -> List.of())
+                            .thenApply(
+                                snapshots -> new OperatorClient.Alteration(table, snapshots))));
+  }
+
+  private static AlterTableRequest.Builder encodeAlteration(
+      String tableName, List<TableChange> changes, UndoMode undoMode) {
     AlterTableRequest.Builder request =
         AlterTableRequest.newBuilder()
             .setTableName(tableName)
             .setIsPurge(undoMode == UndoMode.PURGE);
     changes.forEach(change -> AdminMessages.addChange(request, change));
-    return caller.startCall(
-        admin ->
-            admin
-                .changeTable(
-                    Kind.LONG_WRITE,
-                    AdminMethods.ALTER_TABLE,
-                    tableName,
-                    tableId ->
-                        request.setTableId(tableId).setRequestId(admin.createRequestId()).build())
-                .thenApply(AdminMessages::decodeTable));
+    return request;
+  }
+
+  private static CompletableFuture<TableDefinition> submitAlteration(
+      AdminCaller admin, AlterTableRequest.Builder request) {
+    return admin
+        .changeTable(
+            Kind.LONG_WRITE,
+            AdminMethods.ALTER_TABLE,
+            request.getTableName(),
+            tableId -> request.setTableId(tableId).setRequestId(admin.createRequestId()).build())
+        .thenApply(AdminMessages::decodeTable);
   }
 
   @Override
@@ -160,18 +184,8 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
 
   @Override
   public CompletableFuture<SnapshotInfo> createSnapshot(String tableName, String snapshotName) {
-    var request =
-        CreateSnapshotRequest.newBuilder().setTableName(tableName).setSnapshotName(snapshotName);
     return caller.startCall(
-        admin ->
-            admin
-                .changeTable(
-                    Kind.LONG_WRITE,
-                    AdminMethods.CREATE_SNAPSHOT,
-                    tableName,
-                    tableId ->
-                        request.setTableId(tableId).setRequestId(admin.createRequestId()).build())
-                .thenApply(AdminMessages::decodeSnapshot));
+        admin -> new SnapshotCalls(admin).submitCreation(tableName, snapshotName));
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.regionstore.client.GatewayClient;
 import io.regionstore.client.OperatorClient;
 import io.regionstore.client.RowSetReader;
 import io.regionstore.client.Table;
+import io.regionstore.client.TableChange;
 import io.regionstore.client.WriteSheddingPolicy;
 import io.regionstore.client.internal.call.AdminCaller;
 import io.regionstore.client.internal.call.MasterCall.Kind;
@@ -91,6 +92,11 @@ public final class DefaultClient implements GatewayClient, OperatorClient {
       }
       return table;
     }
+  }
+
+  @Override
+  public Alteration alterTableWithUndo(String tableName, List<TableChange> changes) {
+    return caller.awaitWrite(() -> admin.alterTableWithUndo(tableName, changes));
   }
 
   @Override

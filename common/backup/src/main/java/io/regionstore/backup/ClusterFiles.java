@@ -19,6 +19,9 @@ public interface ClusterFiles {
 
     /** The append that reaches the file's size also seals it. */
     CompletableFuture<Void> appendChunk(AppendRestoreFileRequest request);
+
+    /** Deletes an unfinished file. Otherwise its server does so once it is idle. */
+    default void abandonFile(long fileId) {}
   }
 
   /** Returns the maximum length of the next chunk to or from the cluster. */

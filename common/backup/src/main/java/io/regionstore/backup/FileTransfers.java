@@ -226,6 +226,12 @@ public record FileTransfers(
           .thenCompose(
               unused -> AsyncLoops.forEach(loop, task.getObjectsList(), 1, this::sendStoreFile))
           .thenCompose(unused -> Futures.awaitAll(pendingAppends))
+          .whenComplete(
+              (unused, failure) -> {
+                if (failure != null) {
+                  target.abandonFile(newFileId);
+                }
+              })
           .thenApply(unused -> BackupTaskResult.newBuilder().setNewFileId(newFileId).build());
     }
 

@@ -1,6 +1,7 @@
 package io.regionstore.rpc;
 
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
 import java.net.ProtocolException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -38,6 +39,14 @@ public interface CallGuard {
 
   /** Throws a {@code StoreException} to reject a call before its request is decoded. */
   void checkMethod(int methodId);
+
+  /**
+   * Returns the error to send for a {@code denial} by {@link #checkMethod}. It may complete on any
+   * thread.
+   */
+  default CompletableFuture<StoreException> confirmDenial(int methodId, StoreException denial) {
+    return CompletableFuture.completedFuture(denial);
+  }
 
   /**
    * Called after {@link #checkMethod} has rejected a call of the peer {@code callerDescription}.

@@ -15,6 +15,7 @@ import java.net.ProtocolException;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -172,8 +173,7 @@ final class ServerConnection extends Connection {
     try {
       requireNonNull(guard).checkMethod(methodId);
     } catch (StoreException denial) {
-      requireNonNull(guard).recordDenial(describeCaller(), methodId, denial.getCode());
-      sendError(callId, denial.getCode(), String.valueOf(denial.getMessage()));
+      sendDenial(methodId, callId, denial);
       return null;
     }
     RpcServer.Endpoint<?, ?> endpoint = server.findEndpoint(methodId);
@@ -194,6 +194,23 @@ final class ServerConnection extends Connection {
       }
     }
     return null;
+  }
+
+  private void sendDenial(int methodId, long callId, StoreException denial) {
+    CallGuard callGuard = requireNonNull(guard);
+    String caller = describeCaller();
+    Consumer<StoreException> sender =
+        error -> {
+          callGuard.recordDenial(caller, methodId, error.getCode());
+          sendError(callId, error.getCode(), String.valueOf(error.getMessage()));
+        };
+    CompletableFuture<StoreException> confirmation = callGuard.confirmDenial(methodId, denial);
+    if (confirmation.isDone()) {
+      sender.accept(confirmation.join());
+    } else {
+      Futures.logFailure(
+          confirmation.thenAcceptAsync(sender, channel.eventLoop()), "Sending a denial");
+    }
   }
 
   private void logOldCaller() {

@@ -20,8 +20,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
@@ -40,12 +43,16 @@ public final class AccessControl {
 
   private static final Duration COPY_FETCH_INTERVAL = Duration.ofMillis(500);
 
+  /** Bounds the memory that clients without rights can hold. */
+  private static final int MAX_PENDING_DENIAL_COUNT = 10_000;
+
   private record Snapshot(Policy policy, Map<String, ClientRights> rightsByClientName) {}
 
   private final Environment environment;
   private final Credential credential;
   private final PolicyReader reader;
   private final Settings settings;
+  private final AtomicInteger pendingDenialCount = new AtomicInteger();
   private volatile @Nullable Snapshot snapshot;
 
   /** From {@link PolicyCopies}. It is used only while {@link #snapshot} is null. */
@@ -215,8 +222,34 @@ public final class AccessControl {
     return isFencedMethod.test(methodId);
   }
 
-  boolean isPolicyOutdated() {
-    return reader.isOutdated();
+  /**
+   * Returns {@code denial} if a read that starts now shows {@code isStillDenied}, and otherwise a
+   * retryable error. A change of rights does not wait for a fenced server, which may not know yet
+   * that it is fenced. Thread-safe.
+   */
+  CompletableFuture<StoreException> confirmDenial(
+      StoreException denial, BooleanSupplier isStillDenied, Duration timeout) {
+    CompletableFuture<Boolean> isConfirmed =
+        pendingDenialCount.incrementAndGet() > MAX_PENDING_DENIAL_COUNT || reader.isOutdated()
+            ? CompletableFuture.completedFuture(false)
+            : reader
+                .refreshForRequest(timeout)
+                .handle((_, failure) -> failure == null && isStillDenied.getAsBoolean());
+    return isConfirmed.thenApply(
+        isDefinite -> {
+          pendingDenialCount.decrementAndGet();
+          return isDefinite
+              ? denial
+              : new StoreException(
+                  ErrorCode.UNAVAILABLE,
+                  denial.getMessage() + ", according to rights that the server cannot refresh");
+        });
+  }
+
+  /** Returns a test of whether the policy is still the present one. */
+  BooleanSupplier watchPolicy() {
+    Snapshot current = snapshot;
+    return () -> Objects.equals(current, snapshot);
   }
 
   boolean hasAnyGrant(String clientName) {

@@ -46,6 +46,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
@@ -234,12 +235,16 @@ final class ClientGuard implements CallGuard {
     // Rejects an expired certificate, or a client with no grant, before any decoding.
     client.accessControl().checkExpiry(client);
     if (!needsPolicyRead(methodId)) {
-      try {
-        var _ = getRights(methodId);
-      } catch (StoreException denial) {
-        throw qualifyDenial(methodId, denial);
-      }
+      var _ = getRights(methodId);
     }
+  }
+
+  @Override
+  public CompletableFuture<StoreException> confirmDenial(int methodId, StoreException denial) {
+    return hasRule(methodId)
+        ? qualifyDenial(
+            methodId, denial, () -> !client.accessControl().hasAnyGrant(client.getName()))
+        : CompletableFuture.completedFuture(denial);
   }
 
   @Override
@@ -283,15 +288,12 @@ final class ClientGuard implements CallGuard {
         : !isFenced || isOperatorMethod(methodId);
   }
 
-  /** A server that may be fenced can lack a grant that has returned, so its denial is retryable. */
-  private StoreException qualifyDenial(int methodId, StoreException denial) {
-    return denial.getCode() == ErrorCode.PERMISSION_DENIED
-            && !needsPolicyRead(methodId)
-            && client.accessControl().isPolicyOutdated()
-        ? new StoreException(
-            ErrorCode.UNAVAILABLE,
-            denial.getMessage() + ", according to rights that the server cannot refresh")
-        : denial;
+  /** A call that skipped the read of the policy passes one before a definite denial. */
+  private CompletableFuture<StoreException> qualifyDenial(
+      int methodId, StoreException denial, BooleanSupplier isStillDenied) {
+    return denial.getCode() == ErrorCode.PERMISSION_DENIED && !needsPolicyRead(methodId)
+        ? client.accessControl().confirmDenial(denial, isStillDenied, POLICY_READ_TIMEOUT)
+        : CompletableFuture.completedFuture(denial);
   }
 
   @Override
@@ -306,18 +308,23 @@ final class ClientGuard implements CallGuard {
   @SuppressWarnings("unchecked") // A method id determines the request and response types.
   public <Q, R> CompletableFuture<R> invokeHandler(
       RpcMethod<Q, R> method, Q request, Function<Q, CompletableFuture<R>> handler) {
+    BooleanSupplier isPolicyUnchanged = client.accessControl().watchPolicy();
     ClientRights rights;
     try {
       rights = getRights(method.id());
       ((Rule<Q>) requireNonNull(RULES_BY_METHOD_ID.get(method.id())))
           .checkRequest(this, rights, request);
     } catch (StoreException failure) {
-      StoreException denial = qualifyDenial(method.id(), failure);
-      if (AUDITED_NAMES_BY_METHOD_ID.containsKey(method.id())
-          && denial.getCode() != ErrorCode.UNAVAILABLE) {
-        logDenial(CurrentCaller.getCaller().description(), method, (Message) request, denial);
-      }
-      throw denial;
+      String caller = CurrentCaller.getCaller().description();
+      return qualifyDenial(method.id(), failure, isPolicyUnchanged)
+          .thenCompose(
+              denial -> {
+                if (AUDITED_NAMES_BY_METHOD_ID.containsKey(method.id())
+                    && denial.getCode() != ErrorCode.UNAVAILABLE) {
+                  logDenial(caller, method, (Message) request, denial);
+                }
+                return CompletableFuture.failedFuture(denial);
+              });
     }
     CompletableFuture<R> result = handler.apply(request);
     if (method.id() == AdminMethods.LIST_SNAPSHOTS.id()) {
@@ -384,7 +391,8 @@ final class ClientGuard implements CallGuard {
           "permission denied: client '%s' lacks the admin right on the table of snapshot '%s'"
               .formatted(client.getName(), request.getSnapshotName()));
     }
-    return SnapshotList.newBuilder()
+    return snapshots.toBuilder()
+        .clearSnapshots()
         .addAllSnapshots(
             snapshots.getSnapshotsList().stream()
                 .filter(snapshot -> rights.hasRight(Right.ADMIN, snapshot.getTableName()))

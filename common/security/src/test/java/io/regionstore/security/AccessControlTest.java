@@ -163,6 +163,19 @@ class AccessControlTest {
     assertThat(findDenial(DataMethods.WRITE, write)).isEqualTo(ErrorCode.PERMISSION_DENIED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void denialIsRetryableIfGrantPrecedesPeriodicRead(boolean hasOtherRight) {
+    simulation.runFor(Duration.ofSeconds(2));
+    if (hasOtherRight) {
+      grantRight("first", Right.WRITE);
+    }
+    awaitOnLoop(() -> store.changePolicy(createAddition("first", Right.READ), CallerIdentity.SELF));
+
+    assertThat(findDenial(DataMethods.GET, createGet(1))).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(findDenial(DataMethods.GET, createGet(1))).isNull();
+  }
+
   @Test
   void unfencedMethodSeesRevocationBeforePeriodicRead() {
     grantRight(ALL_TABLES, Right.ADMIN);
@@ -411,12 +424,17 @@ class AccessControlTest {
     Throwable failure =
         catchThrowable(
             () -> {
-              guard.checkMethod(method.id());
+              try {
+                guard.checkMethod(method.id());
+              } catch (StoreException denial) {
+                throw simulation.await(guard.confirmDenial(method.id(), denial), TIMEOUT);
+              }
               CompletableFuture<Void> preparation = guard.prepareCall(method.id());
               if (preparation != null) {
                 simulation.await(preparation, TIMEOUT);
               }
-              guard.invokeHandler(method, request, _ -> completedFuture(null)).join();
+              simulation.await(
+                  guard.invokeHandler(method, request, _ -> completedFuture(null)), TIMEOUT);
             });
     return failure == null ? null : StoreException.getCode(failure);
   }

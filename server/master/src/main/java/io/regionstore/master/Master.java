@@ -125,7 +125,8 @@ public final class Master implements Service {
         AdminMethods.DROP_SNAPSHOT,
         (master, request) -> master.snapshotAdmin.dropSnapshot(request));
     serveIfActive(
-        AdminMethods.LIST_SNAPSHOTS, (master, request) -> master.snapshotAdmin.listSnapshots());
+        AdminMethods.LIST_SNAPSHOTS,
+        (master, request) -> master.snapshotAdmin.listSnapshots(request));
     serveIfActive(
         AdminMethods.READ_SNAPSHOT,
         (master, request) -> master.snapshotAdmin.readSnapshot(request));

@@ -19,13 +19,15 @@ import io.regionstore.protocol.PollBackupTaskResponse;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
-import io.regionstore.runtime.TaskLimiter;
 import io.regionstore.runtime.Throttle;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Transfers files between the file service and object storage for the master's backup jobs. It
@@ -37,12 +39,15 @@ final class BackupTaskWorker {
   /** An attempt that is not polled for this long belongs to a master that has failed. */
   private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(5);
 
+  private record Slot(long jobId, CompletableFuture<Void> grant) {}
+
   private final ProcessContext process;
   private final EventLoop loop;
   private final StorageProvider storageProvider;
   private final FileService fileService;
   private final ClusterFiles.UploadTarget restoreWriter;
-  private final TaskLimiter limiter = new TaskLimiter(BackupMethods.MAX_TASKS_PER_SERVER);
+  private final List<Slot> waitingSlots = new ArrayList<>();
+  private final List<Slot> runningSlots = new ArrayList<>();
   private final Map<Long, Attempt> attemptsById = new HashMap<>();
   private final Map<Long, JobFiles> filesByJobId = new HashMap<>();
 
@@ -68,7 +73,8 @@ final class BackupTaskWorker {
       var attempt = new Attempt(attemptId);
       attemptsById.put(attemptId, attempt);
       Futures.handleOutcome(
-          limiter.submit(
+          runInSlot(
+              request.getJobId(),
               () ->
                   createTransfers(request.getLocation(), files)
                       .runTask(request.getTask(), attempt)),
@@ -80,6 +86,33 @@ final class BackupTaskWorker {
     return attempt == null
         ? Futures.fail(ErrorCode.UNAVAILABLE, process.name() + " has cancelled the task")
         : attempt.awaitStatus();
+  }
+
+  private <T> CompletableFuture<T> runInSlot(long jobId, Supplier<CompletableFuture<T>> task) {
+    var slot = new Slot(jobId, new CompletableFuture<>());
+    waitingSlots.add(slot);
+    grantSlots();
+    return slot.grant
+        .thenCompose(_ -> task.get())
+        .whenComplete(
+            (_, _) -> {
+              runningSlots.remove(slot);
+              loop.execute(this::grantSlots);
+            });
+  }
+
+  /**
+   * Each job may run one task above the limit, because a throttled job holds its slots for long.
+   */
+  private void grantSlots() {
+    for (Slot slot : List.copyOf(waitingSlots)) {
+      if (runningSlots.size() < BackupMethods.MAX_TASKS_PER_SERVER
+          || runningSlots.stream().noneMatch(other -> other.jobId == slot.jobId)) {
+        waitingSlots.remove(slot);
+        runningSlots.add(slot);
+        slot.grant.complete(null);
+      }
+    }
   }
 
   private FileTransfers createTransfers(String location, JobFiles files) {

@@ -20,6 +20,7 @@ import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -131,7 +132,22 @@ final class RestoreFileWriter implements ClusterFiles.UploadTarget {
     upload.lastAppend = append;
     return content.length < remainingBytes
         ? append
-        : append.thenCompose(_ -> upload.writer.seal()).thenRun(() -> removeUpload(upload));
+        : append.thenCompose(_ -> upload.writer.seal()).thenRun(() -> finishUpload(upload));
+  }
+
+  @Override
+  public void abandonFile(long fileId) {
+    Optional.ofNullable(uploadsByFileId.get(fileId)).ifPresent(this::abandonUpload);
+  }
+
+  private void finishUpload(Upload upload) {
+    // LIVE_FILES: no caller learns of a complete file that abandonUpload has deleted.
+    if (!uploadsByFileId.containsKey(upload.writer.getFileId())) {
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE,
+          "fileId=" + upload.writer.getFileId() + " was abandoned during its seal");
+    }
+    removeUpload(upload);
   }
 
   private void restartIdleTimer(Upload upload) {
@@ -143,6 +159,8 @@ final class RestoreFileWriter implements ClusterFiles.UploadTarget {
     if (uploadsByFileId.containsKey(upload.writer.getFileId())) {
       removeUpload(upload);
       upload.writer.abandon();
+      // The master collects the files of a restore only at its end, and each retry writes another.
+      var _ = fileService.deleteFile(upload.writer.getFileId());
     }
   }
 

@@ -203,11 +203,7 @@ final class TableCommands {
             "expected --add-family, --update-family, --drop-family, --max-region-size,"
                 + " --series-prefix-length or --change-retention");
       }
-      undo.runChange(
-          client.getAdmin(),
-          tableName,
-          output,
-          mode -> printTable(client.getAdmin().alterTable(tableName, changes, mode), output));
+      printTable(undo.alterTable(client, tableName, changes, output), output);
     }
   }
 
@@ -227,11 +223,7 @@ final class TableCommands {
         throw new StoreException(
             ErrorCode.INVALID_ARGUMENT, "not confirmed: table '" + tableName + "' is unchanged");
       }
-      undo.runChange(
-          client.getAdmin(),
-          tableName,
-          output,
-          mode -> client.getAdmin().dropTable(tableName, mode));
+      undo.dropTable(client.getAdmin(), tableName, output);
     }
   }
 

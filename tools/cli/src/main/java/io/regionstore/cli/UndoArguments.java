@@ -1,11 +1,15 @@
 package io.regionstore.cli;
 
 import io.regionstore.client.Admin;
+import io.regionstore.client.OperatorClient;
+import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.SnapshotInfo;
+import io.regionstore.client.TableChange;
+import io.regionstore.client.TableDefinition;
 import io.regionstore.client.UndoMode;
 import io.regionstore.commandsupport.OutputArguments;
+import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Option;
 
@@ -14,21 +18,35 @@ final class UndoArguments {
   @Option(names = "--purge", description = "Take no undo snapshot. The change is then final.")
   private boolean isPurge;
 
-  /** Runs {@code change}, and prints to standard error how to undo it. */
-  void runChange(Admin admin, String tableName, OutputArguments output, Consumer<UndoMode> change) {
+  /** Alters a table, and prints to standard error how to undo that. */
+  TableDefinition alterTable(
+      RegionStoreClient client,
+      String tableName,
+      List<TableChange> changes,
+      OutputArguments output) {
     if (isPurge) {
-      change.accept(UndoMode.PURGE);
+      return client.getAdmin().alterTable(tableName, changes, UndoMode.PURGE);
+    }
+    OperatorClient.Alteration alteration =
+        OperatorClient.fromClient(client).alterTableWithUndo(tableName, changes);
+    alteration.undoSnapshots().forEach(snapshot -> printUndoCommand(snapshot, output));
+    return alteration.table();
+  }
+
+  /** Drops a table, and prints to standard error how to undo that. */
+  void dropTable(Admin admin, String tableName, OutputArguments output) {
+    if (isPurge) {
+      admin.dropTable(tableName, UndoMode.PURGE);
       return;
     }
     Set<Long> earlierIds =
         admin.listSnapshots().stream().map(SnapshotInfo::id).collect(Collectors.toSet());
-    change.accept(UndoMode.SNAPSHOT);
+    admin.dropTable(tableName, UndoMode.SNAPSHOT);
     admin.listSnapshots().stream()
         .filter(
             snapshot ->
                 snapshot.tableName().equals(tableName)
-                    && (snapshot.cause() == SnapshotInfo.Cause.DROP
-                        || snapshot.cause() == SnapshotInfo.Cause.ALTER)
+                    && snapshot.cause() == SnapshotInfo.Cause.DROP
                     && !earlierIds.contains(snapshot.id()))
         .forEach(snapshot -> printUndoCommand(snapshot, output));
   }

@@ -19,7 +19,9 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -272,6 +274,32 @@ class ClientCommandsTest {
 
     assertThat(cluster.execute("table drop cloned --purge").errors()).isEmpty();
     cluster.execute("table undrop cloned").expectError(1, "no dropped table 'cloned'");
+  }
+
+  @Test
+  void concurrentAlterationsPrintOnlyTheirOwnUndoSnapshots() {
+    run("table create concurrent --family a b c d kept");
+
+    var alterations =
+        Stream.of("a", "b", "c", "d")
+            .map(
+                family ->
+                    CompletableFuture.supplyAsync(
+                        () ->
+                            cluster
+                                .execute("table alter concurrent --drop-family " + family)
+                                .errors(),
+                        task -> new Thread(task).start()))
+            .toList();
+
+    assertThat(alterations.stream().map(CompletableFuture::join))
+        .allSatisfy(advice -> assertThat(advice).containsOnlyOnce("undo-"))
+        .extracting(advice -> advice.substring(advice.indexOf("undo-")))
+        .doesNotHaveDuplicates();
+    run("table drop concurrent --yes --purge");
+    cluster.executeForJson("snapshot list").stream()
+        .filter(snapshot -> snapshot.get("table").asText().equals("concurrent"))
+        .forEach(snapshot -> run("snapshot drop --yes " + snapshot.get("name").asText()));
   }
 
   @Test

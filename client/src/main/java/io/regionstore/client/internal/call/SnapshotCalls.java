@@ -6,6 +6,7 @@ import io.regionstore.client.TableDefinition;
 import io.regionstore.client.internal.call.MasterCall.Kind;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.CloneSnapshotRequest;
+import io.regionstore.protocol.CreateSnapshotRequest;
 import io.regionstore.protocol.ListSnapshotsRequest;
 import io.regionstore.protocol.SnapshotHandle;
 import io.regionstore.runtime.ErrorCode;
@@ -21,6 +22,43 @@ public record SnapshotCalls(AdminCaller caller) {
         .submitCall(Kind.READ, AdminMethods.LIST_SNAPSHOTS, () -> request)
         .thenApply(
             list -> list.getSnapshotsList().stream().map(AdminMessages::decodeSnapshot).toList());
+  }
+
+  /** The drop count lets the master reject a retry whose first attempt it may have forgotten. */
+  public CompletableFuture<SnapshotInfo> submitCreation(String tableName, String snapshotName) {
+    var request =
+        CreateSnapshotRequest.newBuilder().setTableName(tableName).setSnapshotName(snapshotName);
+    return caller
+        .submitCall(
+            Kind.READ,
+            AdminMethods.LIST_SNAPSHOTS,
+            ListSnapshotsRequest.newBuilder().setOmitsSnapshots(true)::build)
+        .thenCompose(
+            list -> {
+              if (list.hasDropCount()) {
+                request.setEarlierDropCount(list.getDropCount());
+              }
+              return caller.changeTable(
+                  Kind.LONG_WRITE,
+                  AdminMethods.CREATE_SNAPSHOT,
+                  tableName,
+                  tableId ->
+                      request.setTableId(tableId).setRequestId(caller.createRequestId()).build());
+            })
+        .thenApply(AdminMessages::decodeSnapshot);
+  }
+
+  /** Finds none if the master is of 0.4.0, which does not record the request. */
+  public CompletableFuture<List<SnapshotInfo>> findUndoSnapshots(long alterRequestId) {
+    return caller
+        .submitCall(
+            Kind.READ, AdminMethods.LIST_SNAPSHOTS, ListSnapshotsRequest::getDefaultInstance)
+        .thenApply(
+            list ->
+                list.getSnapshotsList().stream()
+                    .filter(snapshot -> snapshot.getAlterRequestId() == alterRequestId)
+                    .map(AdminMessages::decodeSnapshot)
+                    .toList());
   }
 
   public CompletableFuture<SnapshotHandle> findSnapshot(String snapshotName) {

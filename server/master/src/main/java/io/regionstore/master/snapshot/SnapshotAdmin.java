@@ -20,6 +20,7 @@ import io.regionstore.master.table.UndoSnapshots;
 import io.regionstore.master.term.MasterTerm;
 import io.regionstore.protocol.CreateSnapshotRequest;
 import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.ListSnapshotsRequest;
 import io.regionstore.protocol.ReadSnapshotRequest;
 import io.regionstore.protocol.SnapshotHandle;
 import io.regionstore.protocol.SnapshotList;
@@ -28,6 +29,7 @@ import io.regionstore.protocol.SnapshotSummary;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.runtime.TaskLimiter;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -71,12 +73,15 @@ public final class SnapshotAdmin {
                     .orElseGet(() -> flushAndWrite(request, cause)));
   }
 
-  public CompletableFuture<SnapshotList> listSnapshots() {
+  public CompletableFuture<SnapshotList> listSnapshots(ListSnapshotsRequest request) {
     return store.read(
         () ->
             SnapshotList.newBuilder()
+                .setDropCount(state.getCounters().getDropCount())
                 .addAllSnapshots(
-                    snapshots.getRecords().stream().map(SnapshotRecord::getSummary).toList())
+                    request.getOmitsSnapshots()
+                        ? List.of()
+                        : snapshots.getRecords().stream().map(SnapshotRecord::getSummary).toList())
                 .build());
   }
 
@@ -179,6 +184,10 @@ public final class SnapshotAdmin {
             || existing.get().getCreateRequestId() != request.getRequestId())) {
       throw new StoreException(
           ErrorCode.ALREADY_EXISTS, "snapshot '" + request.getSnapshotName() + "' already exists");
+    }
+    if (existing.isEmpty() && request.hasEarlierDropCount()) {
+      DroppedCreations.checkDropsRetained(
+          state, request.getEarlierDropCount(), request.getSnapshotName());
     }
     return existing.map(SnapshotRecord::getSummary);
   }

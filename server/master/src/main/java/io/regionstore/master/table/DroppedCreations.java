@@ -22,6 +22,7 @@ public final class DroppedCreations {
     edit.putRow(
         MetadataRows.of(
             counters.toBuilder()
+                .setDropCount(counters.getDropCount() + 1)
                 .clearDroppedCreateRequestIds()
                 .addDroppedCreateRequestIds(createRequestId)
                 .addAllDroppedCreateRequestIds(
@@ -38,6 +39,20 @@ public final class DroppedCreations {
       throw new StoreException(
           ErrorCode.NOT_FOUND,
           "an earlier attempt created %s '%s', which was then dropped".formatted(typeName, name));
+    }
+  }
+
+  /**
+   * Throws {@code NOT_FOUND} unless the ids of all drops after the first {@code earlierDropCount}
+   * are retained.
+   */
+  public static void checkDropsRetained(
+      MetadataState state, long earlierDropCount, String snapshotName) {
+    if (state.getCounters().getDropCount() - earlierDropCount > RETAINED_DROP_COUNT) {
+      throw new StoreException(
+          ErrorCode.NOT_FOUND,
+          "over %d tables and snapshots were dropped during this call, so an earlier attempt may have created snapshot '%s'"
+              .formatted(RETAINED_DROP_COUNT, snapshotName));
     }
   }
 }

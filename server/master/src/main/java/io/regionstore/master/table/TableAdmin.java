@@ -245,7 +245,8 @@ public final class TableAdmin {
             .addAllFamilyIds(DestructiveChanges.listDroppedFamilyIds(current, next))
             .setSuspendsReads(suspendsReads)
             .build();
-    return undoSnapshots.commitWithSnapshot(current.getTableId(), drop, change);
+    return undoSnapshots.commitWithSnapshot(
+        current.getTableId(), request.getRequestId(), drop, change);
   }
 
   private TableSchema changeTable(AlterTableRequest request, MetadataEdit edit) {
@@ -289,7 +290,10 @@ public final class TableAdmin {
         request.getIsPurge()
             ? store.transact(removal)
             : undoSnapshots.commitWithSnapshot(
-                tableId, PendingSchemaChange.newBuilder().setIsWholeTable(true).build(), removal);
+                tableId,
+                /* alterRequestId= */ 0,
+                PendingSchemaChange.newBuilder().setIsWholeTable(true).build(),
+                removal);
     return commit.thenAccept(_ -> {});
   }
 

@@ -63,12 +63,16 @@ public final class UndoExpirer {
         .orElse(List.of());
   }
 
-  /** Returns the end of an undo period that starts now, or 0 while cluster time may be behind. */
-  long computeExpiryTimeMicros() {
-    return clock.isSynchronized()
-        ? clock.getSynchronizedTimes().latestMicros()
-            + TimeUnit.MICROSECONDS.convert(term.getSetting(MasterSettings.UNDO_PERIOD))
-        : 0;
+  /** Starts the undo period now, unless cluster time may be behind. */
+  void setExpiry(SnapshotRecord.Builder snapshot) {
+    if (clock.isSynchronized()) {
+      long periodMicros =
+          TimeUnit.MICROSECONDS.convert(term.getSetting(MasterSettings.UNDO_PERIOD));
+      snapshot
+          .setExpiryUptimeMicros(clock.getUptimeMicros() + periodMicros)
+          .getSummaryBuilder()
+          .setExpiryTimeMicros(clock.getSynchronizedTimes().latestMicros() + periodMicros);
+    }
   }
 
   /**
@@ -104,18 +108,23 @@ public final class UndoExpirer {
       return;
     }
     for (SnapshotRecord snapshot : listUndoSnapshots()) {
-      long expiryTimeMicros = snapshot.getSummary().getExpiryTimeMicros();
-      if (expiryTimeMicros == 0) {
+      if (snapshot.getSummary().getExpiryTimeMicros() == 0) {
         SnapshotRecord.Builder updated = snapshot.toBuilder();
-        updated.getSummaryBuilder().setExpiryTimeMicros(computeExpiryTimeMicros());
+        setExpiry(updated);
         term.runInBackground(
             store.update(edit -> edit.putRow(MetadataRows.of(updated.build()))),
             "setting the expiry of an undo snapshot");
-      } else if (expiryTimeMicros <= clock.getSynchronizedTimes().erasureMicros()
-          || hasOutlivedUndoPeriod(snapshot)) {
+      } else if (hasExpired(snapshot) || hasOutlivedUndoPeriod(snapshot)) {
         dropSnapshot(snapshot);
       }
     }
+  }
+
+  /** The uptime covers a snapshot that was taken while cluster time was behind. */
+  private boolean hasExpired(SnapshotRecord snapshot) {
+    return snapshot.getSummary().getExpiryTimeMicros()
+            <= clock.getSynchronizedTimes().erasureMicros()
+        && snapshot.getExpiryUptimeMicros() <= clock.getUptimeMicros();
   }
 
   /**

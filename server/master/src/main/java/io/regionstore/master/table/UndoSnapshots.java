@@ -93,7 +93,10 @@ public final class UndoSnapshots {
    * meanwhile. Fails with {@code UNAVAILABLE}, and changes nothing, unless every region is flushed.
    */
   <T> CompletableFuture<T> commitWithSnapshot(
-      long tableId, PendingSchemaChange mark, Function<MetadataEdit, T> change) {
+      long tableId,
+      long alterRequestId,
+      PendingSchemaChange mark,
+      Function<MetadataEdit, T> change) {
     PendingSchemaChange drop = mark.toBuilder().clearSuspendsReads().build();
     // A table with an unavailable region fails here, before the mark rejects any write.
     return runStep(tableId, regionAdmin::awaitTableServing)
@@ -116,6 +119,7 @@ public final class UndoSnapshots {
                     tableId,
                     (snapshot, edit) -> {
                       checkQuota(tableId);
+                      snapshot.getSummaryBuilder().setAlterRequestId(alterRequestId);
                       // Commit point: the snapshot and the change take effect together.
                       addSnapshot(snapshot, drop, edit);
                       return change.apply(edit);
@@ -146,8 +150,9 @@ public final class UndoSnapshots {
     SnapshotSummary.Builder summary = snapshot.getSummaryBuilder();
     summary
         .setName(NAME_PREFIX + summary.getSnapshotId())
-        .setCause(drop.getIsWholeTable() ? SnapshotSummary.Cause.DROP : SnapshotSummary.Cause.ALTER)
-        .setExpiryTimeMicros(expirer.computeExpiryTimeMicros());
+        .setCause(
+            drop.getIsWholeTable() ? SnapshotSummary.Cause.DROP : SnapshotSummary.Cause.ALTER);
+    expirer.setExpiry(snapshot);
     edit.putRow(MetadataRows.of(snapshot.build()));
   }
 

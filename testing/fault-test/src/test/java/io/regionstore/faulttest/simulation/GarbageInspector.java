@@ -8,6 +8,7 @@ import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.Row;
 import io.regionstore.client.Scan;
 import io.regionstore.coordination.StoredMessages;
+import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.fileservice.FileService.FileSummary;
 import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.log.LogRecord;
@@ -16,6 +17,7 @@ import io.regionstore.master.store.RootRecord;
 import io.regionstore.protocol.FileReferences;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.SnapshotSummary;
+import io.regionstore.runtime.Futures;
 import io.regionstore.simulation.SimulatedProcess;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
@@ -56,6 +58,17 @@ public final class GarbageInspector {
     assertThat(findings).as("findings after %s without load or faults", DRAIN_TIMEOUT).isEmpty();
     fileService.close();
     process.kill();
+  }
+
+  public long countStoreFiles() {
+    return simulation
+        .await(
+            Futures.invokeOn(
+                process.getContext().environment().getEventLoop(), fileService::listFiles),
+            DRAIN_TIMEOUT)
+        .stream()
+        .filter(file -> file.kind() == FileKind.STORE_FILE)
+        .count();
   }
 
   private CompletableFuture<List<String>> listFindings() {

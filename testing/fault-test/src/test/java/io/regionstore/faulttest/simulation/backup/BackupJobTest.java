@@ -11,6 +11,7 @@ import io.regionstore.client.BackupJobInfo;
 import io.regionstore.client.BackupOptions;
 import io.regionstore.client.PruneResult;
 import io.regionstore.client.UndoMode;
+import io.regionstore.faulttest.simulation.GarbageInspector;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
 import io.regionstore.faulttest.simulation.SimulatedObjectStore;
@@ -250,6 +251,34 @@ class BackupJobTest extends BackupFixture {
 
     assertFailure(restore, ErrorCode.UNAVAILABLE, "was cancelled");
     assertOnlyTables(TABLE);
+  }
+
+  @Test
+  void throttledJobBlocksNoOtherJob() {
+    script.cluster.resizeRegionServers(1);
+    script.simulation.runFor(Duration.ofSeconds(15));
+    uploadBackup();
+    var verification = admin.verifyBackups(LOCATION, SLOW.withParallelism(4));
+    script.simulation.runFor(Duration.ofSeconds(5));
+
+    script.simulation.await(
+        admin.restoreBackup(LOCATION, RESTORED, DEFAULT), Duration.ofSeconds(30));
+
+    assertThat(verification).isNotDone();
+  }
+
+  @Test
+  void retriesOfRestoreLeaveNoFiles() {
+    uploadBackup();
+    var inspector = new GarbageInspector(script.cluster);
+    long fileCount = inspector.countStoreFiles();
+    failRequests("GET files/");
+    var _ = admin.restoreBackup(LOCATION, RESTORED, DEFAULT);
+
+    script.simulation.runFor(Duration.ofMinutes(5));
+
+    // Each of the four files may have an attempt in progress.
+    assertThat(inspector.countStoreFiles()).isLessThanOrEqualTo(fileCount + 4);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.regionstore.faulttest.simulation.clock;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.faulttest.simulation.GarbageInspector;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
 import java.time.Duration;
 import java.util.Map;
@@ -26,5 +27,24 @@ class UndoClockStepTest {
     assertThat(script.await(script.admin.listSnapshots())).hasSize(1);
     script.simulation.runFor(Duration.ofSeconds(10));
     assertThat(script.await(script.admin.listSnapshots())).isEmpty();
+  }
+
+  @Test
+  void snapshotLastsItsPeriodAcrossConfirmedStepForwardAndFailover() {
+    script.put("a", "value");
+    script.await(script.admin.dropTable(TABLE));
+
+    script.cluster.getNodes().forEach(node -> node.setClockOffset(Duration.ofDays(2)));
+    script.simulation.runFor(Duration.ofSeconds(10));
+    script.await(script.admin.confirmClock());
+    script.simulation.runFor(Duration.ofSeconds(30));
+    script.cluster.getActiveMaster().getProcess().kill();
+    script.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(script.await(script.admin.listSnapshots())).hasSize(1);
+    script.simulation.runFor(Duration.ofSeconds(20));
+    script.assertRejected(script.admin.undropTable(TABLE), "may have expired");
+    script.cluster.healAll();
+    new GarbageInspector(script.cluster).awaitGarbageDrained();
   }
 }

@@ -128,6 +128,24 @@ class CallOutcomeTest {
   }
 
   @Test
+  void retriedSnapshotCreationFailsAfterMoreDropsThanMasterRetains() {
+    dropFirstReply(AdminMethods.CREATE_SNAPSHOT);
+    var creation = admin.createSnapshot(TABLE, "snapshot");
+    simulation.runFor(Duration.ofSeconds(1));
+    script.await(admin.dropSnapshot("snapshot"));
+    for (int index = 0; index < 512; index++) {
+      script.await(admin.createSnapshot(TABLE, "other"));
+      script.await(admin.dropSnapshot("other"));
+    }
+    assertThat(creation).isNotDone();
+
+    script.cluster.getActiveMaster().getProcess().kill();
+
+    assertUnknownOutcome(creation);
+    assertThat(script.await(admin.listSnapshots())).isEmpty();
+  }
+
+  @Test
   void masterDoesNotStartDropThatExpiresBehindAlteration() {
     script.await(
         admin.alterTable(TABLE, List.of(new TableChange.AddFamily("g", Retention.DEFAULT))));

@@ -115,22 +115,6 @@ class UndoTest {
   }
 
   @Test
-  void snapshotExpiresAfter24HoursOfClusterTime() {
-    script.put("a", "value");
-    script.await(script.admin.dropTable(TABLE));
-
-    stepClocks(Duration.ofHours(24).minusMinutes(1));
-    script.simulation.runFor(Duration.ofSeconds(10));
-    assertThat(listSnapshots()).hasSize(1);
-    stepClocks(Duration.ofHours(24));
-    assertThat(listSnapshots()).hasSize(1);
-    script.simulation.runFor(Duration.ofSeconds(10));
-
-    script.assertRejected(script.admin.undropTable(TABLE), "may have expired");
-    new GarbageInspector(script.cluster).awaitGarbageDrained();
-  }
-
-  @Test
   void keepsUndoSnapshotThatHoldsTheMissingSpace() {
     var value = new byte[100_000];
     var random = new Random(1);
@@ -255,10 +239,5 @@ class UndoTest {
 
   private List<SnapshotInfo> listSnapshots() {
     return script.await(script.admin.listSnapshots());
-  }
-
-  private void stepClocks(Duration offset) {
-    script.cluster.getNodes().forEach(node -> node.setClockOffset(offset));
-    script.simulation.runFor(Duration.ofSeconds(10));
   }
 }

@@ -1,0 +1,58 @@
+package io.regionstore.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.regionstore.client.ClientOptions;
+import io.regionstore.client.OutcomeUnknownException;
+import io.regionstore.client.RegionStoreClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The only region server dies after an undrop has committed, and before it has opened the table.
+ */
+class UndropOutcomeTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+  @Test
+  void undropThatHasCreatedItsTableIsNotRefused(@TempDir Path directory)
+      throws IOException, InterruptedException {
+    // The master keeps assigning regions to the paused server.
+    var cluster =
+        new TestCluster(
+            directory,
+            TestCluster.STABLE_OPTIONS.replace(
+                "master.failure-timeout=15s", "master.failure-timeout=60s"),
+            "--region-servers 1 --file-servers 3");
+    // Below the 20 s for which the master tries to open the table, so that the call ends with the
+    // master's second response.
+    var options =
+        ClientOptions.forSeeds(cluster.getSeeds()).withOperationTimeout(Duration.ofSeconds(18));
+    try (var client = RegionStoreClient.connect(options)) {
+      cluster.execute("table create readings --family f").expectSuccess();
+      cluster.execute("table drop readings --yes").expectSuccess();
+      ProcessHandle server = cluster.getHandle("region-server-1");
+      assertThat(new ProcessBuilder("bash", "-c", "kill -STOP " + server.pid()).start().waitFor())
+          .isZero();
+
+      var undrop = client.getAsyncAdmin().undropTable("readings");
+      try {
+        await().atMost(TIMEOUT).until(() -> !client.getAdmin().listTables().isEmpty());
+      } finally {
+        server.destroyForcibly();
+      }
+
+      assertThat(undrop)
+          .failsWithin(TIMEOUT)
+          .withThrowableThat()
+          .withCauseInstanceOf(OutcomeUnknownException.class);
+      assertThat(client.getAdmin().listSnapshots()).isEmpty();
+    } finally {
+      cluster.stop();
+    }
+  }
+}
