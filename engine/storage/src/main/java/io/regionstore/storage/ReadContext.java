@@ -45,6 +45,9 @@ public interface ReadContext {
   /** Ends the page of a scan with a costly filter once {@code condition} is true. */
   void setYieldCondition(BooleanSupplier condition);
 
+  /** Ends the page of any scan once {@code condition} is true, whatever its estimated cost is. */
+  void setTimeoutCondition(BooleanSupplier condition);
+
   /** Sets what {@link #announceLongStep} runs, which is nothing by default. */
   void setLongStepListener(Runnable listener);
 

@@ -329,7 +329,11 @@ public final class FileCursor extends SourceCursor {
     if (columnarRows == null) {
       return entries;
     }
-    int laterCount = Math.min(predictRowCount(), Math.max(0, countLaterRows(entries, null)));
+    // A lookup's expected rows and bounds only direct its read-ahead.
+    int laterCount =
+        query.target() == SourceQuery.Target.ROW
+            ? 0
+            : Math.min(predictRowCount(), Math.max(0, countLaterRows(entries, null)));
     columnarBlock = entries;
     rangeStartIndex = query.isReverse() ? entryIndex - laterCount : entryIndex;
     entryIndex -= rangeStartIndex;

@@ -1,6 +1,8 @@
 package io.regionstore.storage.read;
 
+import io.regionstore.protocol.AggregatePage;
 import io.regionstore.protocol.FilterExpression;
+import io.regionstore.protocol.ScanRequest;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.WouldBlockException;
@@ -25,6 +27,9 @@ public final class BackgroundResults {
   public final Map<FilterExpression, CompletableFuture<FilterProgram>> compilations =
       new HashMap<>();
   public final Map<ReadKey, FilteredRow> filteredRowsByKey = new HashMap<>();
+
+  /** The aggregates of single rows, each by a scan that starts at its row. */
+  final Map<ScanRequest, CompletableFuture<AggregatePage>> aggregatesByScan = new HashMap<>();
 
   /**
    * Returns the result or throws the failure of {@code work}, or throws {@link WouldBlockException}

@@ -22,7 +22,9 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Reduces the rows of one attempt at a scan page to their aggregates. */
@@ -35,7 +37,28 @@ final class PageAggregator implements SourceCursor.EntrySink {
   /** What a timestamp or number of a columnar block costs, in the unit of {@link PageScan}. */
   private static final int INTEGER_COST_BYTES = 8;
 
+  /** Bounds the bytes that one step on the event loop parses. Each input parses its column anew. */
+  private static final int MAX_INLINE_PARSED_BYTES = 1 << 20;
+
+  /** A row then takes a few seconds, so that its client does not time out and queue it again. */
+  private static final int MAX_PARSE_COUNT = 8_000_000;
+
+  /** A row that {@link #addRow} has not added. Both slices are valid until its cursor moves. */
+  static final class CostlyRowException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    final transient Slice key;
+    final transient Slice cells;
+
+    private CostlyRowException(Slice key, Slice cells) {
+      super(null, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+      this.key = key;
+      this.cells = cells;
+    }
+  }
+
   private final AggregateInput[] inputs;
+  private final long maxInlineBytes;
   private final CellFilter filter;
   private final NumberParser[] parsers;
   private final boolean readsNumberColumns;
@@ -76,6 +99,16 @@ final class PageAggregator implements SourceCursor.EntrySink {
     }
     inputs = aggregate.getInputsList().toArray(AggregateInput[]::new);
     parsers = Arrays.stream(inputs).map(NumberParser::new).toArray(NumberParser[]::new);
+    maxInlineBytes =
+        MAX_INLINE_PARSED_BYTES
+            / Arrays.stream(inputs)
+                .collect(
+                    Collectors.groupingBy(
+                        input -> Map.entry(input.getFamilyId(), input.getQualifier()),
+                        Collectors.counting()))
+                .values()
+                .stream()
+                .reduce(1L, Math::max);
     readsNumberColumns =
         parsers.length > 0
             && filter.canTestPlainCells()
@@ -89,6 +122,11 @@ final class PageAggregator implements SourceCursor.EntrySink {
   /** Returns whether the result depends on nothing but the number of rows. */
   boolean isRowCount() {
     return inputs.length == 0 && bucketMicros == 0 && prefixLength == 0;
+  }
+
+  /** Returns the size of the cells that one step on the event loop may aggregate. */
+  long getMaxInlineBytes() {
+    return maxInlineBytes;
   }
 
   int getInputCount() {
@@ -207,8 +245,37 @@ final class PageAggregator implements SourceCursor.EntrySink {
     findBucket(0).addRows(addedCount);
   }
 
-  /** Throws {@code INVALID_ARGUMENT} if one of the selected {@code cells} does not parse. */
+  /**
+   * Throws {@code INVALID_ARGUMENT} if one of the selected {@code cells} does not parse, and {@link
+   * CostlyRowException} if they are too large for the event loop.
+   */
   void addRow(Slice key, Slice cells) {
+    if (cells.getLength() > maxInlineBytes) {
+      throw new CostlyRowException(key, cells);
+    }
+    addCells(key, cells);
+  }
+
+  /** Returns the page of one row of any size. It runs in the background, on a new aggregator. */
+  AggregatePage aggregateRow(Slice key, Slice cells) {
+    long parseCount = 0;
+    for (cell.reset(cells.getArray(), cells.getOffset(), cells.getLength()); cell.advance(); ) {
+      for (NumberParser parser : parsers) {
+        parseCount += parser.readsColumn(cell) ? 1 : 0;
+      }
+    }
+    if (parseCount > MAX_PARSE_COUNT) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          "the aggregate reads %d numbers of row '%s', and the limit is %d; select fewer cells or columns"
+              .formatted(parseCount, ByteText.format(key.toByteArray()), MAX_PARSE_COUNT));
+    }
+    addCells(key, cells);
+    return buildPage();
+  }
+
+  private void addCells(Slice key, Slice cells) {
+
     rowCount++;
     inputBytes += key.getLength() + cells.getLength();
     enterSeries(key);

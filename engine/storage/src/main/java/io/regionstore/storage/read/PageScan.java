@@ -1,7 +1,10 @@
 package io.regionstore.storage.read;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.regionstore.protocol.AggregatePage;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
 import io.regionstore.protocol.SeriesProgress;
@@ -10,6 +13,7 @@ import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.row.CellFilter;
 import io.regionstore.storage.row.KeyBounds;
 import io.regionstore.storage.row.Slice;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,11 +59,14 @@ final class PageScan {
   /** The last examined row, unless {@link #seriesBoundary} lies beyond it. */
   private final Slice lastKey = new Slice();
 
-  /** Where the scan continues after a finished series. Null within a series. */
+  /** Where the scan continues after a finished series or at a costly row. Otherwise null. */
   private byte @Nullable [] seriesBoundary;
 
   /** Null until the page takes plain rows of which it does not return every cell. */
   private @Nullable PlainRowSelector selector;
+
+  /** The aggregate of the page's only row, if that was computed in the background. */
+  private @Nullable AggregatePage backgroundPage;
 
   private SeriesProgress seriesProgress;
   private int rowCount;
@@ -116,7 +123,7 @@ final class PageScan {
       response.setSeriesProgress(seriesProgress);
     }
     if (aggregator != null) {
-      response.setAggregate(aggregator.buildPage());
+      response.setAggregate(backgroundPage == null ? aggregator.buildPage() : backgroundPage);
     }
     return response.build();
   }
@@ -227,8 +234,13 @@ final class PageScan {
         reader.countSkippedRow();
         addCost(ROW_COST_BYTES, 0);
       } else {
-        if (!tryReadPlainRows(rows, endRowCount - rowCount)) {
-          mergeRow(rows);
+        try {
+          if (!tryReadPlainRows(rows, endRowCount - rowCount)) {
+            mergeRow(rows);
+          }
+        } catch (PageAggregator.CostlyRowException costly) {
+          endAtCostlyRow(costly.key, costly.cells);
+          return Outcome.FULL;
         }
         countUnreadRows(rows, endRowCount - rowCount);
       }
@@ -236,6 +248,36 @@ final class PageScan {
       seriesBoundary = null;
     } while (rowCount < endRowCount && costBytes < maxCostBytes);
     return Outcome.FULL;
+  }
+
+  /** A row that is too costly for the event loop is aggregated alone, in the background. */
+  private void endAtCostlyRow(Slice key, Slice cells) {
+    rowCount = requireNonNull(aggregator).getRowCount();
+    costBytes += maxCostBytes;
+    byte[] rowKey = key.toByteArray();
+    if (rowCount > 0) {
+      seriesBoundary = KeyBounds.ofKey(rowKey).getFirstBound(isReverse);
+      return;
+    }
+    // One request can have several scans of the row.
+    ScanRequest rowScan =
+        request.toBuilder().clearAllowsLongPage().setStartKey(ByteString.copyFrom(rowKey)).build();
+    backgroundPage =
+        BackgroundResults.getOrDefer(
+            context
+                .getBackgroundResults()
+                .aggregatesByScan
+                .computeIfAbsent(rowScan, _ -> startAggregation(rowKey, cells.toByteArray())));
+    rowCount = 1;
+    seriesBoundary = KeyBounds.ofKey(rowKey).getFirstBound(!isReverse);
+  }
+
+  private CompletableFuture<AggregatePage> startAggregation(byte[] key, byte[] cells) {
+    var rowAggregator = new PageAggregator(request, filter);
+    return reader
+        .getBackgroundQueue()
+        .submitComputation(
+            cells.length, () -> rowAggregator.aggregateRow(Slice.wrap(key), Slice.wrap(cells)));
   }
 
   /** A single row takes the usual path, which inspects only that row and not its whole block. */
@@ -258,7 +300,12 @@ final class PageScan {
     long previousBytes = getOutputBytes();
     int examinedCount =
         rows.copyPlainRows(
-            new SourceCursor.PageRequest(target, filter, affordableCount, maxCostBytes), null);
+            new SourceCursor.PageRequest(
+                target,
+                filter,
+                affordableCount,
+                Math.min(maxCostBytes, target.getMaxInlineBytes())),
+            null);
     rowCount = target.getRowCount();
     addCost(Math.max(getOutputBytes() - previousBytes, target.takeCostBytes()), 0);
     return examinedCount > 0;
@@ -319,10 +366,16 @@ final class PageScan {
     return aggregator == null ? page.getLength() : aggregator.estimateSizeBytes();
   }
 
-  /** The time of filters, aggregates and skip scans is hard to predict, so they also check it. */
+  /**
+   * The time of filters, aggregates and skip scans is hard to predict, so they yield to small
+   * requests. Every page ends at the timeout of its step.
+   */
   private void addCost(long rowCostBytes, long filterCostBytes) {
+
     long timedBytes = filterCostBytes + (aggregator != null || hasSeriesLimit ? rowCostBytes : 0);
-    costBytes +=
-        rowCostBytes + (context.shouldYieldAfter(timedBytes) ? maxCostBytes : filterCostBytes);
+    boolean isOutOfTime =
+        context.shouldYieldAfter(timedBytes)
+            || context.isTimedOutAfter(rowCostBytes + filterCostBytes);
+    costBytes += rowCostBytes + (isOutOfTime ? maxCostBytes : filterCostBytes);
   }
 }

@@ -27,7 +27,9 @@ public final class RequestContext implements ReadContext {
   private long newestLsn;
   private long filterCostBytes;
   private BooleanSupplier yieldCondition = () -> false;
+  private BooleanSupplier timeoutCondition = () -> false;
   private long costBytesSinceYieldCheck;
+  private long costBytesSinceTimeoutCheck;
   private int pageRowCount;
   private @Nullable Runnable longStepListener;
   private @Nullable RowReservation rowReservation;
@@ -96,6 +98,21 @@ public final class RequestContext implements ReadContext {
   @Override
   public void setYieldCondition(BooleanSupplier condition) {
     yieldCondition = condition;
+  }
+
+  @Override
+  public void setTimeoutCondition(BooleanSupplier condition) {
+    timeoutCondition = condition;
+  }
+
+  /** Returns whether a page has run out of time after a row that cost {@code costBytes}. */
+  boolean isTimedOutAfter(long costBytes) {
+    costBytesSinceTimeoutCheck += costBytes;
+    if (costBytesSinceTimeoutCheck < COST_BYTES_PER_YIELD_CHECK) {
+      return false;
+    }
+    costBytesSinceTimeoutCheck = 0;
+    return timeoutCondition.getAsBoolean();
   }
 
   /** Returns whether a page should end after a row whose filter cost {@code filterCostBytes}. */

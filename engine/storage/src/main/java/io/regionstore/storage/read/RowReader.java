@@ -29,6 +29,7 @@ public final class RowReader {
 
   private final long pageBytes;
   private final LargeRowPacer pacer;
+  private final BackgroundQueue backgroundQueue;
   private final DeltaMerger merger = new DeltaMerger();
   private final FilterProgramCache programs;
   private final FilterEvaluator evaluator;
@@ -43,6 +44,7 @@ public final class RowReader {
     this.programs = new FilterProgramCache(filterQueue);
     this.evaluator = new FilterEvaluator(filterQueue);
     this.pacer = pacer;
+    this.backgroundQueue = filterQueue;
     this.pageBytes = pageBytes;
   }
 
@@ -111,6 +113,10 @@ public final class RowReader {
       context.setScanAccess(AccessPattern.ROWS, null);
       releaseLargeRow();
     }
+  }
+
+  BackgroundQueue getBackgroundQueue() {
+    return backgroundQueue;
   }
 
   long getPageBytes() {

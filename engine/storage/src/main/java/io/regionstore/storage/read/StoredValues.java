@@ -68,6 +68,10 @@ public final class StoredValues implements ValueSink {
     return hasRowDelete;
   }
 
+  int getValueCount() {
+    return values.size();
+  }
+
   public long getSizeBytes() {
     return sizeBytes;
   }

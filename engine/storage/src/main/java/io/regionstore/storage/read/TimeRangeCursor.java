@@ -17,6 +17,12 @@ import org.jspecify.annotations.Nullable;
  * the range. A row that a skipped file or block may mask is looked up in all sources instead.
  */
 final class TimeRangeCursor extends SourceCursor {
+  /** What a lookup costs for each source that has the row, in the unit of {@link PageScan}. */
+  private static final int LOOKUP_COST_BYTES = 512;
+
+  /** What it costs for any file, whose bounds and key filter it tests. */
+  private static final int FILTER_COST_BYTES = 16;
+
   private final SourceSet allSources;
   private final List<SourceSet.BoundedFile> maskingFiles;
   private final MergingCursor rows;
@@ -74,7 +80,13 @@ final class TimeRangeCursor extends SourceCursor {
             rowKey,
             4 * ++lookupCount,
             0);
-    return allSources.tryEmitRow(lookup, completeValues, context) ? Step.ENTRY : Step.BLOCKED;
+    if (!allSources.tryEmitRow(lookup, completeValues, context)) {
+      return Step.BLOCKED;
+    }
+    context.addFilterCostBytes(
+        (long) LOOKUP_COST_BYTES * completeValues.getValueCount()
+            + (long) FILTER_COST_BYTES * allSources.files().size());
+    return Step.ENTRY;
   }
 
   @Override

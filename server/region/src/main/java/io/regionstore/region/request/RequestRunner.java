@@ -135,6 +135,7 @@ public final class RequestRunner {
     context.setArrayScope(arrays);
     context.setLongStepListener(longStepListener);
     context.setYieldCondition(scheduler::shouldBulkStepYield);
+    context.setTimeoutCondition(scheduler::isStepTimedOut);
     return context;
   }
 

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * journal/decisions/overload.md.
  */
 public final class RequestScheduler {
+  private static final Duration STEP_TIMEOUT = Duration.ofMillis(50);
+
   static final Duration TURN_BUDGET = Duration.ofMillis(4);
 
   /** Longer than an ordinary batch takes, since a sliced get costs its client a round trip. */
@@ -228,6 +230,13 @@ public final class RequestScheduler {
   /** Returns whether the running step has taken {@link #STEP_BUDGET} or {@link #BULK_BUDGET}. */
   boolean isStepBudgetSpent() {
     return loop.getMonotonicNanos() - stepStartNanos >= stepBudgetNanos;
+  }
+
+  /**
+   * Returns whether the running step is delaying the heartbeats, with or without other requests.
+   */
+  boolean isStepTimedOut() {
+    return isStepRunning && loop.getMonotonicNanos() - stepStartNanos >= STEP_TIMEOUT.toNanos();
   }
 
   boolean isRunningBesideSmallRequests() {
