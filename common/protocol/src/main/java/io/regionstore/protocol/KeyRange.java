@@ -46,6 +46,10 @@ public record KeyRange(ByteString start, ByteString end) {
     return new KeyRange(loaded.getStartKey(), loaded.getEndKey());
   }
 
+  public static KeyRange of(ChangeFile file) {
+    return new KeyRange(file.getStartRowKey(), file.getEndRowKey());
+  }
+
   public static KeyRange of(ChangeCursor cursor) {
     return new KeyRange(cursor.getStartKey(), cursor.getEndKey());
   }

@@ -5,6 +5,7 @@ import io.regionstore.protocol.ChangeFile;
 import io.regionstore.protocol.ChangeKeys;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.FileReferences;
+import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
 import io.regionstore.runtime.Futures;
@@ -13,6 +14,7 @@ import io.regionstore.storage.cache.BlockLoader;
 import io.regionstore.storage.file.FileExtent;
 import io.regionstore.storage.file.FileHistory;
 import io.regionstore.storage.job.ChangeFlushJob;
+import io.regionstore.storage.job.ChangeRowFilter;
 import io.regionstore.storage.job.MergeJob;
 import io.regionstore.storage.row.Slice;
 import java.util.ArrayList;
@@ -97,9 +99,13 @@ public final class ChangeStorage {
     }
   }
 
-  /** Returns durable files with the changes of {@code inputs}, and their latest write time. */
+  /**
+   * Returns durable files with the changes of {@code inputs} in {@code range}, and their latest
+   * write time.
+   */
   public CompletableFuture<List<ChangeFile>> concatenateFiles(
-      List<ChangeFile> inputs, long nowMicros) {
+      List<ChangeFile> inputs, KeyRange range, long nowMicros) {
+    var rowFilter = new ChangeRowFilter(range);
     List<FileReference> files = inputs.stream().map(ChangeFile::getFile).toList();
     ChangeFile bounds =
         ChangeFile.newBuilder()
@@ -121,7 +127,10 @@ public final class ChangeStorage {
                 .map(
                     file ->
                         FileExtent.locateRows(loader, file)
-                            .thenApply(extent -> extent.streamRows(resources.fileAccess())))
+                            .thenApply(
+                                extent ->
+                                    rowFilter.filterChanges(
+                                        extent.streamRows(resources.fileAccess()))))
                 .toList())
         .thenCompose(
             cursors ->
@@ -133,7 +142,7 @@ public final class ChangeStorage {
         .thenApply(
             output ->
                 output.files().stream()
-                    .map(file -> bounds.toBuilder().setFile(file).build())
+                    .map(file -> rowFilter.setRowBounds(bounds.toBuilder()).setFile(file).build())
                     .toList());
   }
 

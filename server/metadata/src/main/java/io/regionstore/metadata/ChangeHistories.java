@@ -85,13 +85,29 @@ public final class ChangeHistories {
         .build();
   }
 
+  /** Returns those of an ancestor's {@code files} that may have a change in {@code range}. */
+  public static List<ChangeFile> narrowFiles(List<ChangeFile> files, KeyRange range) {
+    return files.stream()
+        .filter(file -> range.overlaps(KeyRange.of(file)))
+        .map(
+            file ->
+                range.encloses(KeyRange.of(file))
+                    ? file
+                    : file.toBuilder().setIsShared(true).build())
+        .toList();
+  }
+
   /** Adapts the history that {@code daughter} has inherited. */
   static RegionRecord narrowToDaughter(RegionRecord daughter) {
     if (!daughter.hasChangeHistory()) {
       return daughter;
     }
-    ChangeHistory.Builder history = daughter.getChangeHistory().toBuilder().clearRangeDeletes();
-    history.getFilesBuilderList().forEach(file -> file.setIsShared(true));
+    ChangeHistory.Builder history =
+        daughter.getChangeHistory().toBuilder()
+            .clearRangeDeletes()
+            .clearFiles()
+            .addAllFiles(
+                narrowFiles(daughter.getChangeHistory().getFilesList(), KeyRange.of(daughter)));
     for (RangeDeleteChange change : daughter.getChangeHistory().getRangeDeletesList()) {
       KeyRange range = KeyRange.of(change).intersect(KeyRange.of(daughter));
       if (!range.isEmpty()) {

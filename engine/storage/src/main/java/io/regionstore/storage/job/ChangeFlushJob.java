@@ -176,8 +176,10 @@ public final class ChangeFlushJob {
                     .mapToLong(MemtableChanges.Cursor::getLastPosition)
                     .max()
                     .orElseThrow());
-    return new MergeJob(resources, createInput(changes, FileHistory.ofFlush(nowMicros)), 0)
+    var rowFilter = new ChangeRowFilter(KeyRange.ALL);
+    List<SourceCursor> cursors = changes.stream().map(rowFilter::filterChanges).toList();
+    return new MergeJob(resources, createInput(cursors, FileHistory.ofFlush(nowMicros)), 0)
         .writeInto(file)
-        .thenApply(output -> changeFile.setFile(output.files().getFirst()));
+        .thenApply(output -> rowFilter.setRowBounds(changeFile).setFile(output.files().getFirst()));
   }
 }

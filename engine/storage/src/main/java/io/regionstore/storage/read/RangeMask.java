@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RangeTombstone;
-import io.regionstore.storage.read.SourceCursor.Step;
 import io.regionstore.storage.row.Bytes;
 import io.regionstore.storage.row.KeyBounds;
 import io.regionstore.storage.row.Slice;
@@ -14,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** The keys that a region's range tombstones mask in one of its files. Immutable. */
 public final class RangeMask {
@@ -62,34 +61,18 @@ public final class RangeMask {
 
   /** Returns the visible part of {@code rows}, for a compaction, whose cursors cannot seek. */
   public SourceCursor filterRows(SourceCursor rows) {
-    return new SourceCursor() {
-      private Fragment fragment = findFragment(Slice.wrap(Bytes.EMPTY));
+    return rows.filterEntries(
+        new Predicate<>() {
+          private Fragment fragment = findFragment(Slice.wrap(Bytes.EMPTY));
 
-      @Override
-      public Step advance() {
-        Step step;
-        while ((step = rows.advance()) == Step.ENTRY) {
-          if (!fragment.bounds.contains(rows.key)) {
-            fragment = findFragment(rows.key);
+          @Override
+          public boolean test(Slice key) {
+            if (!fragment.bounds.contains(key)) {
+              fragment = findFragment(key);
+            }
+            return !fragment.isMasked;
           }
-          if (!fragment.isMasked) {
-            key.set(rows.key.getArray(), rows.key.getOffset(), rows.key.getLength());
-            break;
-          }
-        }
-        return step;
-      }
-
-      @Override
-      public void emitValues(ValueSink sink) {
-        rows.emitValues(sink);
-      }
-
-      @Override
-      public CompletableFuture<Void> refillInput() {
-        return rows.refillInput();
-      }
-    };
+        });
   }
 
   Fragment findFragment(Slice key) {

@@ -6,6 +6,7 @@ import io.regionstore.storage.file.SortedBlock;
 import io.regionstore.storage.row.CellFilter;
 import io.regionstore.storage.row.Slice;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,6 +85,34 @@ public abstract class SourceCursor {
   /** Returns how many more entries are likely to follow, for deciding what to load ahead. */
   public int estimateRemainingCount() {
     return 0;
+  }
+
+  /** Returns a job's cursor over the entries whose keys satisfy {@code isSelected}. */
+  public final SourceCursor filterEntries(Predicate<Slice> isSelected) {
+    SourceCursor entries = this;
+    return new SourceCursor() {
+      @Override
+      public Step advance() {
+        Step step;
+        while ((step = entries.advance()) == Step.ENTRY) {
+          if (isSelected.test(entries.key)) {
+            key.set(entries.key.getArray(), entries.key.getOffset(), entries.key.getLength());
+            break;
+          }
+        }
+        return step;
+      }
+
+      @Override
+      public void emitValues(ValueSink sink) {
+        entries.emitValues(sink);
+      }
+
+      @Override
+      public CompletableFuture<Void> refillInput() {
+        return entries.refillInput();
+      }
+    };
   }
 
   /** Called on the event loop between background steps. Completes when the cursor can advance. */

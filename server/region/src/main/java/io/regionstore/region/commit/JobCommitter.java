@@ -2,6 +2,7 @@ package io.regionstore.region.commit;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.regionstore.metadata.ChangeHistories;
 import io.regionstore.protocol.AppliedRetention;
 import io.regionstore.protocol.ChangeFile;
 import io.regionstore.protocol.FileReference;
@@ -134,12 +135,12 @@ public final class JobCommitter {
   }
 
   private List<ChangeFile> annotateChangeFiles(Heir heir) {
-    return heir.result.output().changeFiles().stream()
+    return ChangeHistories.narrowFiles(heir.result.output().changeFiles(), heir.region.getRange())
+        .stream()
         .map(
             file ->
                 file.toBuilder()
                     .setWriteTimeMicros(host.cluster().getClusterTimes().latestMicros())
-                    .setIsShared(!heir.region.equals(heir.result.origin()))
                     .build())
         .toList();
   }

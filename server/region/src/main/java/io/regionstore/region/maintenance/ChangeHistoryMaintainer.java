@@ -42,6 +42,9 @@ public final class ChangeHistoryMaintainer {
   private static final int MAX_INPUT_COUNT = 16;
   private static final long MAX_INPUT_FILE_BYTES = 16 << 20;
 
+  /** Bounds the references that each split passes on to both daughters. */
+  private static final int MAX_SHARED_FILE_COUNT = 64;
+
   /** Files that may be concatenated. In the current window, they also have one merge count. */
   private record FileGroup(long windowIndex, int mergeCount) {}
 
@@ -153,7 +156,9 @@ public final class ChangeHistoryMaintainer {
             record.getChangeHistory(), schema, host.cluster().getClusterTimes());
   }
 
-  /** A shared file stays as it is, because each daughter would copy all of it. */
+  /**
+   * Shared files stay as they are while they are few, because each daughter would read them all.
+   */
   private List<ChangeFile> selectInputs(Region region) {
     TableSchema schema = host.cluster().findSchema(region.getTableId());
     if (schema == null
@@ -164,6 +169,18 @@ public final class ChangeHistoryMaintainer {
     }
     long windowMicros = schema.getChangeRetentionMicros() / WINDOWS_PER_RETENTION;
     long currentIndex = host.cluster().getClusterTimes().latestMicros() / windowMicros;
+    // Of the files of 0.4.0, which have no bounds, each region may share thousands. They expire.
+    List<ChangeFile> sharedFiles =
+        region.getRecord().getChangeHistory().getFilesList().stream()
+            .filter(file -> file.getIsShared() && !file.getStartRowKey().isEmpty())
+            .toList();
+    if (sharedFiles.size() > MAX_SHARED_FILE_COUNT) {
+      long windowIndex = sharedFiles.getFirst().getWriteTimeMicros() / windowMicros;
+      return sharedFiles.stream()
+          .filter(file -> file.getWriteTimeMicros() / windowMicros == windowIndex)
+          .limit(MAX_INPUT_COUNT)
+          .toList();
+    }
     var filesByGroup = new LinkedHashMap<FileGroup, List<ChangeFile>>();
     for (ChangeFile file : region.getRecord().getChangeHistory().getFilesList()) {
       if (!file.getIsShared() && file.getFile().getFileSizeBytes() < MAX_INPUT_FILE_BYTES) {
@@ -191,7 +208,7 @@ public final class ChangeHistoryMaintainer {
         ? Futures.completedVoid()
         : host.engine()
             .getChangeStorage()
-            .concatenateFiles(inputs, host.cluster().getClusterTimeMicros())
+            .concatenateFiles(inputs, region.getRange(), host.cluster().getClusterTimeMicros())
             .thenCompose(
                 outputs ->
                     jobCommitter.commitResults(

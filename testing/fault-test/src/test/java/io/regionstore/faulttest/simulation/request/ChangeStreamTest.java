@@ -125,6 +125,39 @@ class ChangeStreamTest {
   }
 
   @Test
+  void passesChangeFilesOnlyToDaughtersThatHaveTheirRows() {
+    int splitCount = 20;
+    for (int index = 10; index < 10 + splitCount; index++) {
+      script.put("k" + index, "v" + index);
+      script.await(script.admin.flushTable(TABLE));
+      script.splitAt("k" + (index + 1));
+    }
+
+    assertThat(countChangeFiles()).isEqualTo(splitCount);
+    assertThat(readValues()).hasSize(splitCount).doesNotHaveDuplicates();
+  }
+
+  /** A row behind the ascending ones makes each file overlap all later regions. */
+  @Test
+  void rewritesManySharedFilesWithoutLosingOrRepeatingChanges() {
+    setRetention(Duration.ofDays(1));
+    int splitCount = 80;
+    for (int index = 100; index < 100 + splitCount; index++) {
+      script.put("k" + index, "v" + index);
+      script.put("z", "z" + index);
+      script.await(script.admin.flushTable(TABLE));
+      script.splitAt("k" + (index + 1));
+    }
+    script.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(script.readMetadataRows())
+        .allMatch(row -> row.getRegion().getChangeHistory().getFilesCount() <= 65);
+    script.await(
+        script.admin.mergeRegions(script.findRegion("k179").id(), script.findRegion("z").id()));
+    assertThat(readValues()).hasSize(2 * splitCount).doesNotHaveDuplicates();
+  }
+
+  @Test
   void concatenatesFilesWithoutAffectingTokens() {
     setRetention(Duration.ofDays(30));
     List<String> values = IntStream.range(0, 40).mapToObj(Integer::toString).toList();
