@@ -160,7 +160,7 @@ public final class SnapshotAdmin {
     if (earlier.isPresent()) {
       return earlier.get();
     }
-    quota.checkCapacity(cause, state.getTableRegions(snapshot.getSchema().getTableId()));
+    quota.checkCapacity(cause, snapshot.build());
     snapshot
         .setCreateRequestId(request.getRequestId())
         .getSummaryBuilder()

@@ -86,6 +86,7 @@ public final class MetadataEntries {
   }
 
   private static MetadataRow parseRow(MutationCursor cell) {
-    return StoredMessages.parse(MetadataRow.parser(), cell.copyValue(), "a metadata row");
+    return RuleInterner.internRules(
+        StoredMessages.parse(MetadataRow.parser(), cell.copyValue(), "a metadata row"));
   }
 }

@@ -1,8 +1,12 @@
 package io.regionstore.master.store;
 
+import io.regionstore.protocol.FamilySchema;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.FileReferences;
+import io.regionstore.protocol.LoadedRange;
 import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.RetentionRule;
+import io.regionstore.protocol.RetiredRules;
 import io.regionstore.protocol.TableSchema;
 
 /**
@@ -10,8 +14,10 @@ import io.regionstore.protocol.TableSchema;
  *
  * @param heapBytes an estimate for the parsed messages and their indexes
  * @param splitKeyBytes the regions' start keys, which dominate a large cluster map
+ * @param familyBytes the part of {@code heapBytes} for families and their rules, which every region
+ *     server holds too
  */
-public record MetadataSize(long heapBytes, long splitKeyBytes) {
+public record MetadataSize(long heapBytes, long splitKeyBytes, long familyBytes) {
   public static final MetadataSize ZERO = new MetadataSize(0, 0);
 
   /** The record's objects and index entries, its location and its last report. */
@@ -26,7 +32,18 @@ public record MetadataSize(long heapBytes, long splitKeyBytes) {
   private static final long TIME_RANGE_OVERHEAD_BYTES = 64;
   private static final long TOMBSTONE_OVERHEAD_BYTES = 128;
   private static final long TABLE_OVERHEAD_BYTES = 1_000;
-  private static final long SCHEMA_EXPANSION_FACTOR = 8;
+  private static final long LOADED_RANGE_OVERHEAD_BYTES = 160;
+  private static final long SEGMENT_OVERHEAD_BYTES = 320;
+  private static final long FAMILY_OVERHEAD_BYTES = 128;
+  private static final long RETIREMENT_OVERHEAD_BYTES = 256;
+  private static final long SIMPLE_RULE_BYTES = 64;
+
+  /** A rule with operands is two messages and a list, however short its encoding is. */
+  private static final long COMPOSITE_RULE_BYTES = 192;
+
+  public MetadataSize(long heapBytes, long splitKeyBytes) {
+    this(heapBytes, splitKeyBytes, /* familyBytes= */ 0);
+  }
 
   /** Returns zero for a row that belongs to no table. */
   public static MetadataSize estimateRowSize(MetadataRow row) {
@@ -39,8 +56,35 @@ public record MetadataSize(long heapBytes, long splitKeyBytes) {
   }
 
   public static MetadataSize estimateSchemaSize(TableSchema schema) {
+    long familyBytes = estimateFamilyBytes(schema);
     return new MetadataSize(
-        TABLE_OVERHEAD_BYTES + SCHEMA_EXPANSION_FACTOR * schema.getSerializedSize(), 0);
+        TABLE_OVERHEAD_BYTES + schema.getSerializedSize() + familyBytes, 0, familyBytes);
+  }
+
+  private static long estimateFamilyBytes(TableSchema schema) {
+    long sizeBytes = 0;
+    for (FamilySchema family : schema.getFamiliesList()) {
+      sizeBytes +=
+          FAMILY_OVERHEAD_BYTES
+              + family.getName().length()
+              + estimateRuleBytes(family.getRetention());
+    }
+    for (RetiredRules retired : schema.getRetiredRulesList()) {
+      sizeBytes += RETIREMENT_OVERHEAD_BYTES + estimateFamilyBytes(retired.getRules());
+    }
+    return sizeBytes;
+  }
+
+  private static long estimateRuleBytes(RetentionRule rule) {
+    if (!rule.hasAnyOf() && !rule.hasAllOf()) {
+      return SIMPLE_RULE_BYTES;
+    }
+    long sizeBytes = COMPOSITE_RULE_BYTES;
+    for (RetentionRule operand :
+        (rule.hasAnyOf() ? rule.getAnyOf() : rule.getAllOf()).getRulesList()) {
+      sizeBytes += estimateRuleBytes(operand);
+    }
+    return sizeBytes;
   }
 
   public static MetadataSize estimateRegionSize(RegionRecord record) {
@@ -49,7 +93,14 @@ public record MetadataSize(long heapBytes, long splitKeyBytes) {
             + record.getSerializedSize()
             + KEY_COPY_COUNT * (record.getStartKey().size() + record.getEndKey().size())
             + (record.getRangeTombstonesCount() + record.getChangeHistory().getRangeDeletesCount())
-                * TOMBSTONE_OVERHEAD_BYTES;
+                * TOMBSTONE_OVERHEAD_BYTES
+            + record.getReplicaSegmentsCount() * SEGMENT_OVERHEAD_BYTES;
+    for (LoadedRange range : record.getLoadedRangesList()) {
+      // The lists of discarded loads have spare capacity.
+      heapBytes +=
+          LOADED_RANGE_OVERHEAD_BYTES
+              + 2L * Long.BYTES * range.getDiscardedLoads().getLoadIdsCount();
+    }
     for (FileReference file : FileReferences.listAllFiles(record)) {
       heapBytes +=
           FILE_REFERENCE_OVERHEAD_BYTES
@@ -64,10 +115,16 @@ public record MetadataSize(long heapBytes, long splitKeyBytes) {
   }
 
   public MetadataSize addSize(MetadataSize other) {
-    return new MetadataSize(heapBytes + other.heapBytes, splitKeyBytes + other.splitKeyBytes);
+    return new MetadataSize(
+        heapBytes + other.heapBytes,
+        splitKeyBytes + other.splitKeyBytes,
+        familyBytes + other.familyBytes);
   }
 
   public MetadataSize subtractSize(MetadataSize other) {
-    return new MetadataSize(heapBytes - other.heapBytes, splitKeyBytes - other.splitKeyBytes);
+    return new MetadataSize(
+        heapBytes - other.heapBytes,
+        splitKeyBytes - other.splitKeyBytes,
+        familyBytes - other.familyBytes);
   }
 }

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -27,16 +28,27 @@ public final class SnapshotIndex {
 
   private final Map<Long, MetadataSize> cloneSizesBySnapshotId = new HashMap<>();
 
+  private final Map<Long, Long> estimatedBytesBySnapshotId = new HashMap<>();
+
   SnapshotIndex(ReferenceCounts referenceCounts) {
     this.referenceCounts = referenceCounts;
   }
 
   void addSnapshot(SnapshotRecord snapshot) {
     snapshotsById.put(snapshot.getSummary().getSnapshotId(), snapshot);
+    estimatedBytesBySnapshotId.put(
+        snapshot.getSummary().getSnapshotId(), SnapshotQuota.estimateSnapshotBytes(snapshot));
   }
 
   void removeSnapshot(SnapshotRecord snapshot) {
     snapshotsById.remove(snapshot.getSummary().getSnapshotId());
+    estimatedBytesBySnapshotId.remove(snapshot.getSummary().getSnapshotId());
+  }
+
+  /** Returns {@link SnapshotQuota#estimateSnapshotBytes}, without a pass over the schema. */
+  long getEstimatedBytes(SnapshotRecord snapshot) {
+    return Objects.requireNonNull(
+        estimatedBytesBySnapshotId.get(snapshot.getSummary().getSnapshotId()));
   }
 
   void addRegion(SnapshotRegion region) {

@@ -4,6 +4,7 @@ import io.regionstore.master.term.MasterSettings;
 import io.regionstore.master.term.MasterTerm;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.SnapshotSummary;
+import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.util.Collection;
@@ -58,11 +59,18 @@ public final class SnapshotQuota {
   public static long estimateSnapshotBytes(SnapshotRecord snapshot) {
     return SNAPSHOT_OVERHEAD_BYTES
         + snapshot.getSerializedSize()
+        + estimateLargeSchemaBytes(snapshot.getSchema())
         + snapshot.getSummary().getMemoryBytes();
   }
 
+  /** Returns the part of the parsed schema that a snapshot's overhead does not cover. */
+  private static long estimateLargeSchemaBytes(TableSchema schema) {
+    return Math.max(
+        0, MetadataSize.estimateSchemaSize(schema).familyBytes() - SNAPSHOT_OVERHEAD_BYTES / 2);
+  }
+
   static long estimateTotalBytes(SnapshotIndex snapshots) {
-    return snapshots.getRecords().stream().mapToLong(SnapshotQuota::estimateSnapshotBytes).sum();
+    return snapshots.getRecords().stream().mapToLong(snapshots::getEstimatedBytes).sum();
   }
 
   public static boolean isUndoCause(SnapshotSummary.Cause cause) {
@@ -101,6 +109,14 @@ public final class SnapshotQuota {
   public void checkCapacity(SnapshotSummary.Cause cause, Collection<RegionRecord> regions) {
     checkCapacity(
         cause, regions.size(), regions.stream().mapToLong(RegionRecord::getSerializedSize).sum());
+  }
+
+  /** As {@link #checkCapacity}, for a snapshot whose regions have been written. */
+  public void checkCapacity(SnapshotSummary.Cause cause, SnapshotRecord snapshot) {
+    checkCapacity(
+        cause,
+        /* regionCount= */ 0,
+        estimateLargeSchemaBytes(snapshot.getSchema()) + snapshot.getSummary().getMemoryBytes());
   }
 
   /** {@code recordBytes} is the serialized size of all {@code regionCount} records. */
@@ -146,7 +162,7 @@ public final class SnapshotQuota {
   private long sumBytes(Predicate<SnapshotSummary.Cause> causeFilter) {
     return snapshots.getRecords().stream()
         .filter(snapshot -> causeFilter.test(snapshot.getSummary().getCause()))
-        .mapToLong(SnapshotQuota::estimateSnapshotBytes)
+        .mapToLong(snapshots::getEstimatedBytes)
         .sum();
   }
 }

@@ -4,6 +4,7 @@ import static io.regionstore.runtime.StoreException.checkArgument;
 
 import io.regionstore.master.term.MasterTerm;
 import io.regionstore.protocol.SnapshotSummary;
+import io.regionstore.protocol.TableSchema;
 
 /**
  * Rejects a new table whose metadata the master could not hold, and a snapshot that would restrict
@@ -14,6 +15,11 @@ public final class TableQuota {
 
   /** A snapshot of the cluster map and its history must fit one message of 160 MiB. */
   static final long MAX_SPLIT_KEY_BYTES = 64 << 20;
+
+  /** Every region server holds all schemas, and gets them in one message. */
+  private static final long MAX_FAMILY_BYTES = 128 << 20;
+
+  private static final int FAMILY_HEAP_DIVISOR = 4;
 
   private final MetadataState state;
   private final long heapBytes;
@@ -47,6 +53,26 @@ public final class TableQuota {
         ("with table '%s', the tables' metadata would take %d bytes of the master's heap, and the limit is %d:"
                 + " drop or compact a table, merge regions, drop an undo snapshot, or raise the heap of every master")
             .formatted(tableName, totalSize.heapBytes(), maxBytes));
+    checkFamilyCapacity(tableName, additionalSize);
+  }
+
+  /**
+   * Throws {@code INVALID_ARGUMENT} if {@code next} is larger, and all schemas would be too large.
+   */
+  public void checkSchemaChange(TableSchema current, TableSchema next) {
+    checkFamilyCapacity(
+        next.getName(),
+        MetadataSize.estimateSchemaSize(next)
+            .subtractSize(MetadataSize.estimateSchemaSize(current)));
+  }
+
+  private void checkFamilyCapacity(String tableName, MetadataSize additionalSize) {
+    long totalBytes = state.getTablesSize().addSize(additionalSize).familyBytes();
+    long limitBytes = Math.min(MAX_FAMILY_BYTES, heapBytes / FAMILY_HEAP_DIVISOR);
+    checkArgument(
+        additionalSize.familyBytes() <= 0 || totalBytes <= limitBytes,
+        "with table '%s', the families and retention rules of all tables would take %d bytes of each server's heap, and the limit is %d: drop a table or a family"
+            .formatted(tableName, totalBytes, limitBytes));
   }
 
   /**

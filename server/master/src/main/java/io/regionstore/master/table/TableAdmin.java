@@ -9,6 +9,7 @@ import io.regionstore.master.store.MetadataRegion;
 import io.regionstore.master.store.MetadataRows;
 import io.regionstore.master.store.MetadataState;
 import io.regionstore.master.store.MetadataStore;
+import io.regionstore.master.store.TableQuota;
 import io.regionstore.master.store.TableRecord;
 import io.regionstore.master.term.KeyedSequencer;
 import io.regionstore.protocol.AlterTableRequest;
@@ -43,6 +44,7 @@ public final class TableAdmin {
   private final ClusterClock clock;
   private final RegionAdmin regionAdmin;
   private final TableCreator creator;
+  private final TableQuota quota;
   private final SchemaVersions versions;
   private final UndoSnapshots undoSnapshots;
   private final KeyedSequencer changesByTableName;
@@ -62,6 +64,7 @@ public final class TableAdmin {
     this.undoSnapshots = undoSnapshots;
     versions = new SchemaVersions(store);
     creator = new TableCreator(store, monitor, clock);
+    quota = new TableQuota(store.getTerm(), state);
   }
 
   public CompletableFuture<TableSchema> createTable(CreateTableRequest request) {
@@ -101,6 +104,7 @@ public final class TableAdmin {
     }
     TableSchema schema = versions.randomizeVersion(current, next.build());
     SchemaRules.checkFeatures(schema, store.getTerm().getContext().features());
+    quota.checkSchemaChange(current, schema);
     edit.putRow(MetadataRows.of(table.toBuilder().setSchema(schema).build()));
     return schema;
   }
@@ -256,6 +260,7 @@ public final class TableAdmin {
         versions.randomizeVersion(
             table.getSchema(),
             SchemaRules.alterSchema(table.getSchema(), request, clock::getSynchronizedTimes));
+    quota.checkSchemaChange(table.getSchema(), schema);
     edit.putRow(
         MetadataRows.of(
             table.toBuilder()

@@ -7,7 +7,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.client.BackupOptions;
+import io.regionstore.client.Retention;
 import io.regionstore.client.SnapshotInfo;
+import io.regionstore.client.TableChange;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
@@ -15,6 +17,7 @@ import io.regionstore.master.term.MasterSettings;
 import io.regionstore.runtime.Futures;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +49,29 @@ class MasterMemoryTest {
     script.await(script.admin.dropTable("large"));
     script.await(script.admin.undropTable("dropped"));
     assertThat(script.await(script.admin.listRegions("dropped"))).hasSize(4_000);
+  }
+
+  /** Each schema has 14 KB, and counts for about 600 KB. */
+  @Test
+  void rejectsSchemasAndTheirSnapshotsByParsedSize() {
+    ScriptedCluster script = startCluster("master.max-heap-size", "8MiB");
+    for (String name : List.of("a", "b", "c")) {
+      script.await(script.admin.createTable(defineNestedRules(name)));
+      script.await(script.admin.createSnapshot("a", "snapshot-" + name));
+    }
+
+    script.assertRejected(
+        script.admin.createTable(defineNestedRules("d")), "retention rules of all tables");
+    script.assertRejected(
+        script.admin.alterTable(
+            TABLE,
+            defineNestedRules("d").families().stream()
+                .<TableChange>map(
+                    family -> new TableChange.AddFamily(family.name(), family.retention()))
+                .toList()),
+        "retention rules of all tables");
+    script.assertRejected(script.admin.createSnapshot("a", "excess"), "would exceed its limit");
+    script.await(script.admin.alterTable("a", List.of(new TableChange.DropFamily("f0"))));
   }
 
   @Test
@@ -147,6 +173,20 @@ class MasterMemoryTest {
       script.await(script.admin.dropTable("dropped"));
     }
     return script;
+  }
+
+  private static TableDefinition defineNestedRules(String name) {
+    Retention nested = Retention.keepVersions(1);
+    for (int depth = 0; depth < 6; depth++) {
+      nested = Retention.expireOnAny(nested);
+    }
+    Retention rule =
+        Retention.expireOnAny(Collections.nCopies(17, nested).toArray(Retention[]::new));
+    TableDefinition definition = TableDefinition.create(name);
+    for (int index = 0; index < 28; index++) {
+      definition = definition.withFamily("f" + index, rule);
+    }
+    return definition;
   }
 
   private static List<String> listUndoNames(int firstId, int lastId) {
