@@ -47,7 +47,7 @@ public final class FileServiceSettings {
       Setting.ofSize(
           "file-server.max-queued-size",
           "96MiB",
-          "A file server rejects appends while more than this waits for its disk.");
+          "A file server rejects appends while more than this waits for its disk. A value below 64MiB counts as 64MiB.");
   public static final Setting<Long> REPAIR_RATE =
       Setting.ofSize(
           "file-server.repair-rate",

@@ -56,6 +56,11 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaService {
   private static final int INVENTORY_PAGE_SIZE = 1000;
 
+  /**
+   * Half of it holds the windows of eight store files, which their writers send without waiting.
+   */
+  private static final long MIN_QUEUE_LIMIT_BYTES = 64 << 20;
+
   private final ProcessContext context;
   private final Registration registration;
   private final ReplicaStore store;
@@ -167,7 +172,8 @@ final class ReplicaService {
     checkDisk();
     int length = request.bytes().readableBytes();
     // Store files get half of the queue, so that they cannot cause the rejection of a log's append.
-    if (queuedBytes > (replica.isLogSegment() ? maxQueuedBytes.get() : maxQueuedBytes.get() / 2)) {
+    long limitBytes = Math.max(maxQueuedBytes.get(), MIN_QUEUE_LIMIT_BYTES);
+    if (queuedBytes > (replica.isLogSegment() ? limitBytes : limitBytes / 2)) {
       throw new StoreException(
           ErrorCode.UNAVAILABLE, "the disk is overloaded: queuedBytes=" + queuedBytes);
     }

@@ -5,6 +5,7 @@ import static io.regionstore.fileservice.SimulatedFileCluster.createContent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.fileservice.FileService.FileKind;
+import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.FileWriter;
 import io.regionstore.fileservice.SimulatedFileCluster;
 import io.regionstore.fileservice.SimulatedFileCluster.Client;
@@ -12,9 +13,11 @@ import io.regionstore.fileservice.SimulatedFileCluster.Node;
 import io.regionstore.fileservice.repair.FileRepairer;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.Settings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +65,21 @@ class StoreFilePacingTest {
             writers.stream().map(writer -> appendAndSeal(writer, /* chunkCount= */ 10)).toList()));
 
     assertThat(countUnderReplicatedFiles()).isZero();
+  }
+
+  @Test
+  void completesLargeFileUnderSmallestQueueSetting() {
+    var small =
+        new SimulatedFileCluster(
+            1, 3, new Settings(Map.of(FileServiceSettings.MAX_QUEUED_SIZE.key(), "1MiB")));
+    FileWriter writer =
+        small.await(small.startClient().files().createFile(FileKind.STORE_FILE, CREATOR_ID));
+    small.nodes.forEach(node -> node.process.setDiskLatency(Duration.ofMillis(20)));
+
+    CompletableFuture<Void> writing = appendAndSeal(writer, /* chunkCount= */ 40);
+
+    small.await(Futures.awaitEnd(writing));
+    assertThat(writing).isCompleted();
   }
 
   @Test
