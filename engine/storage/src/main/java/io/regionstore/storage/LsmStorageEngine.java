@@ -107,7 +107,7 @@ public final class LsmStorageEngine implements StorageEngine {
         new RowReader(
             settings.get(StorageSettings.SCAN_PAGE_SIZE),
             new LargeRowPacer(environment.getEventLoop()),
-            new BackgroundQueue(environment, "costly filters"));
+            new BackgroundQueue(environment, "costly filters or aggregates"));
     changeStorage =
         new ChangeStorage(
             jobResources, loader, files -> openStore(KeyRange.ALL, List.of(), files, List.of()));
@@ -145,7 +145,7 @@ public final class LsmStorageEngine implements StorageEngine {
 
   @Override
   public long getUnflushedBytes() {
-    return chunkPool.getChunkBytes();
+    return chunkPool.getChunkBytes() + chunkPool.getSharedBytes();
   }
 
   @Override

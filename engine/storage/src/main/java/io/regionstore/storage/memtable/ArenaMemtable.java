@@ -61,6 +61,7 @@ public final class ArenaMemtable implements Memtable {
   private static final int MAX_LAZILY_FREED_BYTES = MAX_MERGE_BYTES / MAX_UNMERGED_COUNT;
 
   private final AtomicInteger referenceCount = new AtomicInteger(1);
+  private final ChunkPool pool;
   private final Arena arena;
 
   private final ArenaTree rows;
@@ -71,6 +72,7 @@ public final class ArenaMemtable implements Memtable {
   private final Map<Long, CellIndex> cellIndexes = new HashMap<>();
 
   private long tableId;
+  private long sharedBytes;
   private long maxChainBytes;
   private long maxTimestampMicros;
   private int minRetentionVersion = Integer.MAX_VALUE;
@@ -83,6 +85,7 @@ public final class ArenaMemtable implements Memtable {
   private final MutationCursor entryMutation = new MutationCursor();
 
   public ArenaMemtable(ChunkPool pool) {
+    this.pool = pool;
     arena = new Arena(pool);
     rows = new ArenaTree(arena);
     changes = new MemtableChanges(arena);
@@ -214,6 +217,7 @@ public final class ArenaMemtable implements Memtable {
     checkHeld(previousCount);
     if (previousCount == 1) {
       arena.freeAllChunks();
+      pool.addSharedBytes(-sharedBytes);
       deduplicationRecords.freeMemory();
     }
   }
@@ -227,9 +231,12 @@ public final class ArenaMemtable implements Memtable {
 
   /** Shares the bytes of the record that was just created, unless a later write may free them. */
   private long storeChangeMutations(Slice mutations) {
-    return !isLarge(mutations) && getBytes(lastCreatedRecord).compareTo(mutations) == 0
-        ? lastCreatedRecord + HEADER_BYTES
-        : arena.allocateSlice(0, mutations);
+    if (isLarge(mutations) || getBytes(lastCreatedRecord).compareTo(mutations) != 0) {
+      return arena.allocateSlice(0, mutations);
+    }
+    sharedBytes += mutations.getLength();
+    pool.addSharedBytes(mutations.getLength());
+    return lastCreatedRecord + HEADER_BYTES;
   }
 
   private void updateMaxTimestamp(Slice mutations) {

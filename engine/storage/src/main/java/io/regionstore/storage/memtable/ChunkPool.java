@@ -29,6 +29,7 @@ public final class ChunkPool {
 
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong chunkBytes = new AtomicLong();
+  private final AtomicLong sharedBytes = new AtomicLong();
 
   // The remaining state is guarded by this object's monitor.
   private final List<FreeList> freeLists =
@@ -107,6 +108,15 @@ public final class ChunkPool {
   /** Returns the length of the chunks in use, without the heap that a collector adds. */
   public long getChunkBytes() {
     return chunkBytes.get();
+  }
+
+  /** Returns the bytes that are both a row and its change, and so are written to two files. */
+  public long getSharedBytes() {
+    return sharedBytes.get();
+  }
+
+  void addSharedBytes(long byteCount) {
+    sharedBytes.addAndGet(byteCount);
   }
 
   synchronized long getFreeBytes() {

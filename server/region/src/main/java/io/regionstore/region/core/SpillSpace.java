@@ -6,8 +6,8 @@ import io.regionstore.protocol.MemtableUsage;
 
 /**
  * A host's share of the disk space that recovery can use. A replay may have to spill every
- * unflushed row, and a row is no larger in a file than in a memtable. So while the memtables of all
- * hosts fit that space, the regions of any host can reopen on any other.
+ * unflushed row, and its files are no larger than what its memtable counts as unflushed. So while
+ * the memtables of all hosts fit that space, the regions of any host can reopen on any other.
  */
 public record SpillSpace(FileService fileService, ClusterView cluster) {
   /** Returns the memtable size that all hosts can have at once. */

@@ -90,15 +90,16 @@ public final class WriteAdmission {
   public boolean canStageWrite(int length) {
     return checkHostForYieldingWrite() == null
         && host.log().getRetainedBytes() + 2L * length < YIELDING_LIMIT_SHARE * maxLogBytes
-        && hasSpaceForEntry(2L * length);
+        && hasSpaceForEntry(2L * length, /* fileCount= */ 1);
   }
 
   /**
-   * Returns whether the disks can hold {@code entryBytes} in the log and again in a spill. The
-   * host's equal share is no limit here, since in a large cluster one row can exceed it.
+   * Returns whether the disks can hold {@code entryBytes} in the log and again in {@code fileCount}
+   * files of a spill. The host's equal share is no limit here, since in a large cluster one row can
+   * exceed it.
    */
-  public boolean hasSpaceForEntry(long entryBytes) {
-    return 2 * entryBytes + host.log().getPendingBytes()
+  public boolean hasSpaceForEntry(long entryBytes, int fileCount) {
+    return (1 + fileCount) * entryBytes + host.log().getPendingBytes()
         <= spillSpace.getUnusedBytes(host.engine().getUnflushedBytes());
   }
 
@@ -140,7 +141,7 @@ public final class WriteAdmission {
       return rejection;
     }
 
-    return hasSpaceForEntry(fileBytes)
+    return hasSpaceForEntry(fileBytes, /* fileCount= */ 1)
         ? checkHostForYieldingWrite()
         : Rejections.createOverloaded(OverloadCause.DISK_FULL);
   }

@@ -78,6 +78,8 @@ public final class RowApplier {
       }
       if (schema.getChangeStreamId() != 0 && entry.getMutationsLength() > 0) {
         markAsChange(entryOffset, schema);
+        // A spill writes the change to a second file.
+        checkDiskSpace(logEntry.getLength() - entryOffset, /* fileCount= */ 2);
       }
       admitEntry(logEntry.getLength() - entryOffset, context); // It may now hold the whole row.
       resolvedEntry.reset(logEntry.getArray(), entryOffset, logEntry.getLength() - entryOffset);
@@ -133,13 +135,16 @@ public final class RowApplier {
         && host.processBudgets().largeRows.hasMemtableExcess(host.engine())) {
       throw new StoreException(ErrorCode.UNAVAILABLE, OverloadCause.MEMTABLE_MEMORY.getMessage());
     }
+    checkDiskSpace(entryBytes, /* fileCount= */ 1);
+    context.reserveRowMemory(entryBytes);
+  }
+
+  private void checkDiskSpace(int entryBytes, int fileCount) {
     if (entryBytes > LargeRowMemory.MAX_SMALL_ROW_BYTES
         && (host.processBudgets().largeRows.hasSuspendedRequest()
-            || !admission.hasSpaceForEntry(entryBytes))) {
+            || !admission.hasSpaceForEntry(entryBytes, fileCount))) {
       throw new StoreException(ErrorCode.UNAVAILABLE, OverloadCause.DISK_FULL.getMessage());
     }
-
-    context.reserveRowMemory(entryBytes);
   }
 
   private void markAsChange(int entryOffset, TableSchema schema) {
