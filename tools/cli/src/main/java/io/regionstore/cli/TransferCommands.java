@@ -128,7 +128,7 @@ final class TransferCommands {
             "Where --bulk sorts. It needs up to twice the size of the input. Default: the system's.")
     private @Nullable Path temporaryDirectory;
 
-    record ImportResult(long rowCount, long errorCount) {}
+    record ImportResult(long rowCount, long errorCount, long unknownCount) {}
 
     @Override
     void execute(RegionStoreClient client) throws IOException {
@@ -147,17 +147,10 @@ final class TransferCommands {
       }
       output.printProgress("Imported %s.".formatted(rate));
       if (output.isJson()) {
-        output.printResult(new ImportResult(result.rowCount(), result.errorCount()));
+        output.printResult(
+            new ImportResult(result.rowCount(), result.errorCount(), result.unknownCount()));
       }
-      if (result.errorCount() > 0) {
-        throw new StoreException(
-            ErrorCode.INVALID_ARGUMENT,
-            "%d row(s) were not imported".formatted(result.errorCount())
-                + (result.stopLineNumber() == 0
-                    ? ""
-                    : ", and --max-errors stopped the import before line "
-                        + result.stopLineNumber()));
-      }
+      result.throwIfIncomplete();
     }
 
     private BulkOptions createBulkOptions() {

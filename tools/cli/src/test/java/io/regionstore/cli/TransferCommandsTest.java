@@ -415,7 +415,7 @@ class TransferCommandsTest {
                   input,
                   ImportOptions.forKeyColumns(List.of("k")),
                   new Progress(new PrintWriter(messages), false, () -> Double.NaN)))
-          .isEqualTo(new Importer.Result(0, 50, 0));
+          .isEqualTo(new Importer.Result(0, 50, 0, 0));
     }
 
     assertThat(messages.toString().lines())

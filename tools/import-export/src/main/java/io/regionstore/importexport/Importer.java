@@ -36,9 +36,30 @@ public final class Importer {
    *
    * @param rowCount the rows that were written
    * @param errorCount the records that were bad, and the writes that failed
+   * @param unknownCount those of the failed writes that may have been applied
    * @param stopLineNumber the first line that was left unread after too many errors, or 0
    */
-  public record Result(long rowCount, long errorCount, long stopLineNumber) {}
+  public record Result(long rowCount, long errorCount, long unknownCount, long stopLineNumber) {
+    Result(long rowCount, long errorCount, long stopLineNumber) {
+      this(rowCount, errorCount, /* unknownCount= */ 0, stopLineNumber);
+    }
+
+    /** Throws if a row was not imported, with {@code OUTCOME_UNKNOWN} if one may have been. */
+    public void throwIfIncomplete() {
+      if (errorCount == 0) {
+        return;
+      }
+      String message = "%d row(s) were not imported".formatted(errorCount - unknownCount);
+      if (unknownCount > 0) {
+        message += ", and %d more may or may not have been".formatted(unknownCount);
+      }
+      if (stopLineNumber != 0) {
+        message += ", and --max-errors stopped the import before line " + stopLineNumber;
+      }
+      throw new StoreException(
+          unknownCount > 0 ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.INVALID_ARGUMENT, message);
+    }
+  }
 
   private Importer() {}
 

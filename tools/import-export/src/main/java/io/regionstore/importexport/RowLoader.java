@@ -37,8 +37,9 @@ final class RowLoader extends ReportingConsumer implements AutoCloseable {
   private final RepeatedKeyQueue repeatedKeys =
       new RepeatedKeyQueue(BulkWriter.DEFAULT_MAX_BUFFERED_BYTES, this::awaitNextTimestamp);
 
-  // The client's event loop adds to this. All other fields belong to the reading thread.
+  // The client's event loop adds to these. All other fields belong to the reading thread.
   private final AtomicLong failedWriteCount = new AtomicLong();
+  private final AtomicLong unknownWriteCount = new AtomicLong();
 
   private byte[] lastKey = new byte[0];
   private @Nullable PendingMutation pending;
@@ -92,7 +93,10 @@ final class RowLoader extends ReportingConsumer implements AutoCloseable {
 
   Importer.Result getResult() {
     return new Importer.Result(
-        Math.max(0, rowCount - failedWriteCount.get()), getErrorCount(), getStopLineNumber());
+        Math.max(0, rowCount - failedWriteCount.get()),
+        getErrorCount(),
+        unknownWriteCount.get(),
+        getStopLineNumber());
   }
 
   /** {@link TimestampParser} checks the units, and an export is restored exactly. */
@@ -194,7 +198,7 @@ final class RowLoader extends ReportingConsumer implements AutoCloseable {
                 ? ""
                 : "after its first %d cells, ".formatted(part.writtenCellCount);
         reportError(part.lineNumber, scope + describeWriteFailure(key, failure));
-        failedWriteCount.incrementAndGet();
+        countFailure(failure);
       }
     }
     part.mutation = createMutation(key);
@@ -221,7 +225,14 @@ final class RowLoader extends ReportingConsumer implements AutoCloseable {
     }
     reportError(
         lines.getLineNumber(failure.index()), describeWriteFailure(failure.key(), failure.cause()));
+    countFailure(failure.cause());
+  }
+
+  private void countFailure(RegionStoreException cause) {
     failedWriteCount.incrementAndGet();
+    if (cause instanceof OutcomeUnknownException) {
+      unknownWriteCount.incrementAndGet();
+    }
   }
 
   private static String describeWriteFailure(byte[] key, RegionStoreException cause) {
