@@ -6,17 +6,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.client.Condition;
+import io.regionstore.client.LoadFileBuilder;
 import io.regionstore.client.RowFilter;
 import io.regionstore.client.RowMutation;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
 import io.regionstore.faulttest.simulation.SimulatedCluster;
 import io.regionstore.fileservice.FileMethods;
+import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.Futures;
 import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -97,6 +100,37 @@ class LargeRowMemoryTest {
         measurePeakBytes("request.block.bytes", callForEachKey(key -> sendRequest(type, key)));
 
     assertThat(peakBytes).isBetween((long) VALUE_BYTES, 32L << 20);
+  }
+
+  /** Each running load probes the master once, and two of these files fit the budget. */
+  @Test
+  void boundsTheLoadFilesOfAllShards() {
+    NetworkRule probes =
+        script
+            .simulation
+            .getNetwork()
+            .delayMessages(
+                NetworkRule.matchReplies(ClusterMethods.PROBE_MASTER), Duration.ofMillis(700));
+    var loads = new ArrayList<CompletableFuture<Void>>();
+    for (byte[] key : keys) {
+      var builder =
+          new LoadFileBuilder(
+              loads.size(),
+              List.of(),
+              file -> loads.add(script.createClient().getAsyncTable(TABLE).load(file)));
+      builder.add(
+          RowMutation.create(key)
+              .setCell(FAMILY, "a", new byte[VALUE_BYTES])
+              .setCell(FAMILY, "b", new byte[VALUE_BYTES / 2]));
+      builder.finish();
+    }
+
+    script.simulation.runUntil(
+        () -> loads.stream().anyMatch(CompletableFuture::isDone), Duration.ofSeconds(20));
+
+    assertThat(probes.getMatchCount()).isEqualTo(2);
+    probes.remove();
+    script.await(Futures.awaitAll(loads));
   }
 
   @Test
