@@ -94,7 +94,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A downtime or step of cluster time is unconfirmed"
-          description: "If 'regionstore clock status' shows the correct time, run 'regionstore clock confirm --yes'"
+          description: "If 'regionstore clock status' shows the correct time, run 'regionstore clock confirm'"
       - alert: RegionstoreProcessDown
         expr: up{job="regionstore"} == 0 or regionstore_ready == 0
         for: 2m

@@ -4,6 +4,7 @@ import io.regionstore.client.internal.core.BlockingCaller;
 import io.regionstore.protocol.SnapshotPage;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 
 /**
@@ -164,6 +165,11 @@ public final class Admin {
   /** See {@link AsyncAdmin#confirmClock}. */
   public ClockInfo confirmClock() {
     return caller.awaitWrite(admin::confirmClock);
+  }
+
+  /** See {@link AsyncAdmin#confirmClock(Instant)}. */
+  public ClockInfo confirmClock(Instant expectedTime) {
+    return caller.awaitWrite(() -> admin.confirmClock(expectedTime));
   }
 
   public CheckResult checkCluster() {

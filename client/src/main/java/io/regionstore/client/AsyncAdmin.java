@@ -4,6 +4,7 @@ import io.regionstore.protocol.SnapshotPage;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -182,6 +183,12 @@ public interface AsyncAdmin {
    * expired are lost permanently.
    */
   CompletableFuture<ClockInfo> confirmClock();
+
+  /**
+   * States that it is now {@code expectedTime}, and confirms the cluster time only if it is within
+   * 5 seconds of that. Otherwise it fails with {@link InvalidRequestException}.
+   */
+  CompletableFuture<ClockInfo> confirmClock(Instant expectedTime);
 
   /**
    * Verifies the cluster's invariants. A wait for an absent node is a violation of {@code

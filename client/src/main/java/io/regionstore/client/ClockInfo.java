@@ -10,7 +10,8 @@ import java.util.List;
  * @param clusterTime the median clock of the hosts, at which reads apply age limits
  * @param erasureTime the earliest time that may be correct, at which age limits erase cells
  * @param latestTime the latest time that may be correct, which dates cells that can expire
- * @param remainingDelay the running time after which the cluster confirms its time by itself
+ * @param remainingDelay the running time after which the cluster confirms its time by itself, or
+ *     zero if only {@link Admin#confirmClock} can
  * @param hasMajority whether a majority of the known hosts reports its clocks
  */
 public record ClockInfo(

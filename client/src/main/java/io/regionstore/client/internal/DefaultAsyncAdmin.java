@@ -35,6 +35,7 @@ import io.regionstore.protocol.AlterTableRequest;
 import io.regionstore.protocol.BackupJobSpec;
 import io.regionstore.protocol.BackupMethods;
 import io.regionstore.protocol.CompactTableRequest;
+import io.regionstore.protocol.ConfirmClockRequest;
 import io.regionstore.protocol.CreateTableRequest;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.DeclareNodeLostRequest;
@@ -54,9 +55,11 @@ import io.regionstore.rpc.CallerIdentity;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
@@ -473,10 +476,22 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
 
   @Override
   public CompletableFuture<ClockInfo> confirmClock() {
+    return submitConfirmation(ConfirmClockRequest.getDefaultInstance());
+  }
+
+  @Override
+  public CompletableFuture<ClockInfo> confirmClock(Instant expectedTime) {
+    long timeMicros = TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, expectedTime));
+    Arguments.checkRange("expectedTime in microseconds", timeMicros, 1, Long.MAX_VALUE / 2);
+    return submitConfirmation(
+        ConfirmClockRequest.newBuilder().setExpectedTimeMicros(timeMicros).build());
+  }
+
+  private CompletableFuture<ClockInfo> submitConfirmation(ConfirmClockRequest request) {
     return caller.startCall(
         admin ->
             admin
-                .submitCall(Kind.WRITE, AdminMethods.CONFIRM_CLOCK, () -> NO_ARGUMENTS)
+                .submitCall(Kind.WRITE, AdminMethods.CONFIRM_CLOCK, () -> request)
                 .thenApply(AdminMessages::decodeClockStatus));
   }
 

@@ -35,6 +35,8 @@ public final class WallClockService {
         .setWallClockMicros(process.environment().getWallClockMicros())
         .setBootId(bootClock.bootId())
         .setBootClockMicros(bootClock.timeMicros())
+        .setSuspendMicros(bootClock.suspendMicros())
+        .setSlewMicros(bootClock.slewMicros())
         .build();
   }
 }

@@ -49,8 +49,8 @@ public final class AdminMethods {
 
   public static final RpcMethod<Empty, ClockStatus> GET_CLOCK_STATUS =
       defineMethod(118, "GetClockStatus", Empty.parser(), ClockStatus.parser());
-  public static final RpcMethod<Empty, ClockStatus> CONFIRM_CLOCK =
-      defineMethod(119, "ConfirmClock", Empty.parser(), ClockStatus.parser());
+  public static final RpcMethod<ConfirmClockRequest, ClockStatus> CONFIRM_CLOCK =
+      defineMethod(119, "ConfirmClock", ConfirmClockRequest.parser(), ClockStatus.parser());
 
   public static final RpcMethod<CreateSnapshotRequest, SnapshotSummary> CREATE_SNAPSHOT =
       defineMethod(140, "CreateSnapshot", CreateSnapshotRequest.parser(), SnapshotSummary.parser());

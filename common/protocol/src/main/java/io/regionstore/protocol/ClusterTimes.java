@@ -13,21 +13,30 @@ import io.regionstore.runtime.StoreException;
  * @param latestMicros the latest time that may be correct, which dates whatever can expire
  * @param maxProtectedTimestampMicros a later timestamp contains the unconfirmed steps, so they
  *     cannot have expired its cell
+ * @param reportedLagMicros how far the clocks that respond are ahead of {@code nowMicros}, while no
+ *     majority has voted on that
+ * @param maxLagMicros how far all these times can be behind, at least {@code reportedLagMicros}.
+ *     {@code Long.MAX_VALUE} is unbounded
  */
 public record ClusterTimes(
     long nowMicros,
     long erasureMicros,
     long trustedMicros,
     long latestMicros,
-    long maxProtectedTimestampMicros) {
+    long maxProtectedTimestampMicros,
+    long reportedLagMicros,
+    long maxLagMicros) {
   public static final String CONFIRMATION_ADVICE =
-      "check the time with 'regionstore clock status', correct the clocks if it is wrong, and run 'regionstore clock confirm --yes'";
+      "check the time with 'regionstore clock status', correct the clocks if it is wrong, and run 'regionstore clock confirm'";
+
+  public static final String LAG_ADVICE =
+      "start the processes that are down or declare them lost; if none is, " + CONFIRMATION_ADVICE;
 
   private static final long MAX_DRIFT_MICROS = 1_000_000;
   private static final long MAX_RETRY_WINDOW_MICROS = 120_000_000;
 
   public static ClusterTimes createWithoutSteps(long nowMicros) {
-    return new ClusterTimes(nowMicros, nowMicros, nowMicros, nowMicros, nowMicros);
+    return new ClusterTimes(nowMicros, nowMicros, nowMicros, nowMicros, nowMicros, 0, 0);
   }
 
   /** Returns whether {@code changeMicros} exceeds what drift and network delay explain. */
@@ -35,14 +44,64 @@ public record ClusterTimes(
     return Math.abs(changeMicros) > MAX_DRIFT_MICROS;
   }
 
+  /** Returns {@code changeMicros} if it is a step forward, or else 0. */
+  public static long filterForwardStep(long changeMicros) {
+    return changeMicros > MAX_DRIFT_MICROS ? changeMicros : 0;
+  }
+
+  /** Returns these times with {@code lagMicros} as both lags. */
+  public ClusterTimes withLag(long lagMicros) {
+    return new ClusterTimes(
+        nowMicros,
+        erasureMicros,
+        trustedMicros,
+        latestMicros,
+        maxProtectedTimestampMicros,
+        lagMicros,
+        lagMicros);
+  }
+
   /** Returns whether cluster time is the only time that may be correct. */
   public boolean isConfirmed() {
-    return !mayHideCells() && !isStep(latestMicros - nowMicros);
+    return !hasUnconfirmedStep() && maxLagMicros == 0;
+  }
+
+  public boolean hasUnconfirmedStep() {
+    return mayHideCells() || isStep(latestMicros - nowMicros);
+  }
+
+  /** Returns the latest time plus its lag. A lifetime that starts then does not end early. */
+  public long getMaxTimeMicros() {
+    return addLag(latestMicros, maxLagMicros);
+  }
+
+  /** Returns the time at which a cell must be live for an update to depend on it. */
+  public long getUpdateTimeMicros() {
+    return addLag(trustedMicros, maxLagMicros);
+  }
+
+  /** Returns whether a cell that is live by cluster time may have expired for an update. */
+  public boolean mayRevealCells() {
+    return isStep(getUpdateTimeMicros() - nowMicros);
   }
 
   /** Returns whether a cell that has expired by cluster time may be live. */
   public boolean mayHideCells() {
     return isStep(nowMicros - erasureMicros);
+  }
+
+  /** Returns the retryable error of a request that depends on cells which may have expired. */
+  public StoreException createExpiredCellError(String cause) {
+    return maxLagMicros > 0
+        ? new StoreException(
+            ErrorCode.UNAVAILABLE,
+            cause
+                + " cells that may have expired, because cluster time may be behind: "
+                + LAG_ADVICE)
+        : createUnconfirmedStepError(
+            cause
+                + " cells that may have expired, because a downtime or step of cluster time is unconfirmed: ",
+            latestMicros - erasureMicros);
   }
 
   /**
@@ -52,10 +111,18 @@ public record ClusterTimes(
    *     duration
    */
   public static StoreException createHiddenCellError(String cause, long unconfirmedMicros) {
-    String message =
+    return createUnconfirmedStepError(
         cause
-            + " cells that have expired only by an unconfirmed downtime or step of cluster time: "
-            + CONFIRMATION_ADVICE;
+            + " cells that have expired only by an unconfirmed downtime or step of cluster time: ",
+        unconfirmedMicros);
+  }
+
+  private static long addLag(long micros, long lagMicros) {
+    return micros > Long.MAX_VALUE - lagMicros ? Long.MAX_VALUE : micros + lagMicros;
+  }
+
+  private static StoreException createUnconfirmedStepError(String cause, long unconfirmedMicros) {
+    String message = cause + CONFIRMATION_ADVICE;
     return unconfirmedMicros > MAX_RETRY_WINDOW_MICROS
         ? new HiddenCellException(message)
         : new StoreException(ErrorCode.UNAVAILABLE, message);

@@ -35,7 +35,12 @@ final class NettyEnvironment implements Environment, EventLoop {
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final long processBootId = random.nextLong();
   private volatile Supplier<BootClockReading> bootClock =
-      () -> new BootClockReading(processBootId, System.nanoTime() / 1_000);
+      () ->
+          new BootClockReading(
+              processBootId,
+              System.nanoTime() / 1_000,
+              /* suspendMicros= */ 0,
+              /* slewMicros= */ 0);
 
   /** Each lookup of the bean takes a stream over all platform components. */
   private static final class ThreadBeanHolder {

@@ -145,6 +145,16 @@ final class LsmRegionStore implements RegionStore {
   }
 
   @Override
+  public long computeMinTimestampMicros() {
+    return LongStream.concat(
+            sources.memtables().stream().mapToLong(ArenaMemtable::getMinTimestampMicros),
+            listFiles().stream()
+                .flatMap(file -> file.getFamilyTimeRangesList().stream())
+                .mapToLong(FamilyTimeRange::getMinTimestampMicros))
+        .reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  @Override
   public byte[] readRow(
       byte[] key,
       CellSelection selection,

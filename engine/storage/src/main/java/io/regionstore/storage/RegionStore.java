@@ -60,6 +60,9 @@ public interface RegionStore {
   /** Returns an upper bound on the timestamps of the stored cells. It does no I/O. */
   long computeMaxTimestampMicros();
 
+  /** Returns a lower bound on these timestamps, or {@code Long.MAX_VALUE}. It does no I/O. */
+  long computeMinTimestampMicros();
+
   /**
    * Returns the selected packed cells of a row. The result is empty if there are none. The
    * keys-only flag of {@code selection} applies to scans alone.

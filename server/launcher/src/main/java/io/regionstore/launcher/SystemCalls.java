@@ -23,6 +23,7 @@ public final class SystemCalls {
   private static final int CPU_SET_BYTES = 1280;
 
   private static final int PRIO_PROCESS = 0;
+  private static final int CLOCK_MONOTONIC_RAW = 4;
   private static final int CLOCK_BOOTTIME = 7;
   private static final long FIONREAD = 0x541B;
   private static final long SIOCOUTQ = 0x5411;
@@ -60,10 +61,20 @@ public final class SystemCalls {
    * kernel rejects that clock. A container can emulate {@code /proc/uptime} by the wall clock.
    */
   static long getBootTimeNanos() {
+    return readClockNanos(CLOCK_BOOTTIME);
+  }
+
+  /**
+   * Returns {@code CLOCK_MONOTONIC_RAW}, whose rate no time service adjusts, with that fallback.
+   */
+  static long getRawMonotonicNanos() {
+    return readClockNanos(CLOCK_MONOTONIC_RAW);
+  }
+
+  private static long readClockNanos(int clockId) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment timespec = arena.allocate(JAVA_LONG, 2);
-      if (callFunction("clock_gettime", List.of(JAVA_INT, ADDRESS), CLOCK_BOOTTIME, timespec)
-          != 0) {
+      if (callFunction("clock_gettime", List.of(JAVA_INT, ADDRESS), clockId, timespec) != 0) {
         return System.nanoTime();
       }
       return timespec.getAtIndex(JAVA_LONG, 0) * 1_000_000_000 + timespec.getAtIndex(JAVA_LONG, 1);

@@ -133,7 +133,9 @@ public final class Master implements Service {
     serveIfActive(
         AdminMethods.GET_CLOCK_STATUS,
         (master, request) -> master.probe().thenApply(_ -> master.clock.getStatus()));
-    serveChange(AdminMethods.CONFIRM_CLOCK, (master, request) -> master.clock.confirmTime());
+    serveChange(
+        AdminMethods.CONFIRM_CLOCK,
+        (master, request) -> master.clock.confirmTime(request.getExpectedTimeMicros()));
     serveIfActive(AdminMethods.GET_CLUSTER_STATUS, (master, request) -> master.getClusterStatus());
     serveIfActive(
         AdminMethods.CHECK,
@@ -335,7 +337,7 @@ public final class Master implements Service {
       sink.addGauge(
           "clock.step.unconfirmed",
           "1 while a downtime or step of cluster time is unconfirmed",
-          master.clock.listWarnings().size());
+          master.clock.hasUnconfirmedStep() ? 1 : 0);
       master.balancer.reportMetrics(sink);
       master.backupJobs.reportMetrics(sink);
       master.replications.reportMetrics(sink);

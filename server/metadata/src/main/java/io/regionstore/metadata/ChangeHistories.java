@@ -5,6 +5,7 @@ import io.regionstore.protocol.ChangeHistory;
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.FamilyTimeRange;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.LifetimeExtensions;
 import io.regionstore.protocol.RangeDeleteChange;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.TableSchema;
@@ -23,7 +24,10 @@ public final class ChangeHistories {
    */
   private static final int GRACE_DIVISOR = 8;
 
-  /** A write time that is further ahead came from a wrong clock, and would delay the expiry. */
+  /**
+   * A write time that is further ahead came from a wrong clock or a lag, and would delay the
+   * expiry.
+   */
   private static final long MAX_CLOCK_LEAD_MICROS = 60_000_000;
 
   private ChangeHistories() {}
@@ -40,7 +44,7 @@ public final class ChangeHistories {
       ChangeHistory history, TableSchema schema, ClusterTimes times) {
     return discardBefore(
             discardEarlierStreams(history, schema.getChangeStreamId()),
-            times.erasureMicros() - schema.getChangeRetentionMicros())
+            computeMinWriteTimeMicros(schema, times, /* graceMicros= */ 0))
         .getExpiredPosition();
   }
 
@@ -56,16 +60,17 @@ public final class ChangeHistories {
             discardEarlierStreams(history, schema.getChangeStreamId()),
             retentionMicros == 0
                 ? Long.MAX_VALUE
-                : times.erasureMicros() - retentionMicros - retentionMicros / GRACE_DIVISOR);
-    long maxTimeMicros = times.latestMicros() + MAX_CLOCK_LEAD_MICROS;
+                : computeMinWriteTimeMicros(schema, times, retentionMicros / GRACE_DIVISOR));
+    long maxTimeMicros = times.getMaxTimeMicros();
     for (int index = 0; index < retained.getFilesCount(); index++) {
-      if (retained.getFiles(index).getWriteTimeMicros() > maxTimeMicros) {
-        retained.getFilesBuilder(index).setWriteTimeMicros(times.latestMicros());
+      if (retained.getFiles(index).getWriteTimeMicros() - MAX_CLOCK_LEAD_MICROS > maxTimeMicros) {
+        retained.getFilesBuilder(index).setWriteTimeMicros(maxTimeMicros);
       }
     }
     for (int index = 0; index < retained.getRangeDeletesCount(); index++) {
-      if (retained.getRangeDeletes(index).getWriteTimeMicros() > maxTimeMicros) {
-        retained.getRangeDeletesBuilder(index).setWriteTimeMicros(times.latestMicros());
+      if (retained.getRangeDeletes(index).getWriteTimeMicros() - MAX_CLOCK_LEAD_MICROS
+          > maxTimeMicros) {
+        retained.getRangeDeletesBuilder(index).setWriteTimeMicros(maxTimeMicros);
       }
     }
     return retained.build();
@@ -129,6 +134,13 @@ public final class ChangeHistories {
         .addAllRangeDeletes(upper.getRangeDeletesList())
         .setExpiredPosition(Math.max(lower.getExpiredPosition(), upper.getExpiredPosition()))
         .build();
+  }
+
+  private static long computeMinWriteTimeMicros(
+      TableSchema schema, ClusterTimes times, long graceMicros) {
+    return LifetimeExtensions.lowerCutoff(
+        schema.getLifetimeExtensionsList(),
+        times.erasureMicros() - schema.getChangeRetentionMicros() - graceMicros);
   }
 
   private static ChangeHistory.Builder discardBefore(

@@ -38,9 +38,4 @@ public interface ClusterView {
   default MemtableUsage getMemtableUsage() {
     return MemtableUsage.getDefaultInstance();
   }
-
-  /** Returns how far an assigned timestamp can be behind. */
-  default long getMaxTimeLagMicros() {
-    return 0;
-  }
 }

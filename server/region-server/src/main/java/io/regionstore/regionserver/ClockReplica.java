@@ -2,6 +2,9 @@ package io.regionstore.regionserver;
 
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.HeartbeatRequest;
+import io.regionstore.protocol.LifetimeExtension;
+import io.regionstore.protocol.WallClockJumpDetector;
+import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
@@ -15,6 +18,7 @@ final class ClockReplica {
   private static final long NO_OFFSET = Long.MIN_VALUE;
 
   private final LongSupplier monotonicNanos;
+  private final WallClockJumpDetector jumpDetector;
   private long offsetMicros = NO_OFFSET;
   private long trustedOffsetMicros;
   private long erasureOffsetMicros;
@@ -24,10 +28,15 @@ final class ClockReplica {
   private long lastMasterTerm;
   private long lastSequence;
   private long maxLatestLagMicros;
+  private long reportedLagMicros;
+  private List<LifetimeExtension> lifetimeExtensions = List.of();
+
+  /** After a synchronized time, a new master's lower bound does not raise it. */
   private long maxLagMicros = Long.MAX_VALUE;
 
-  ClockReplica(LongSupplier monotonicNanos) {
+  ClockReplica(LongSupplier wallClockMicros, LongSupplier monotonicNanos) {
     this.monotonicNanos = monotonicNanos;
+    jumpDetector = new WallClockJumpDetector(wallClockMicros, monotonicNanos);
   }
 
   /** Returns the cluster time, or 0 until a heartbeat has carried one. */
@@ -40,25 +49,24 @@ final class ClockReplica {
     return offsetMicros == NO_OFFSET ? 0 : getMonotonicMicros() + uptimeOffsetMicros;
   }
 
-  /**
-   * Returns how far an assigned timestamp can be behind. After a synchronized time, only a step
-   * back raises it.
-   */
-  long getMaxLagMicros() {
-    return Math.max(maxLagMicros, maxLatestLagMicros);
-  }
-
   ClusterTimes getTimes() {
     if (offsetMicros == NO_OFFSET) {
       return ClusterTimes.createWithoutSteps(0);
     }
+    long jumpMicros = jumpDetector.measureJumpMicros();
     long nowMicros = getMonotonicMicros();
     return new ClusterTimes(
         nowMicros + offsetMicros,
         nowMicros + erasureOffsetMicros,
         nowMicros + trustedOffsetMicros,
         nowMicros + latestOffsetMicros,
-        nowMicros + protectedOffsetMicros);
+        nowMicros + protectedOffsetMicros,
+        reportedLagMicros + jumpMicros,
+        Math.max(reportedLagMicros + jumpMicros, Math.max(maxLagMicros, maxLatestLagMicros)));
+  }
+
+  List<LifetimeExtension> getLifetimeExtensions() {
+    return lifetimeExtensions;
   }
 
   void applyHeartbeat(HeartbeatRequest heartbeat) {
@@ -77,6 +85,14 @@ final class ClockReplica {
     offsetMicros = Math.max(offsetMicros, receivedOffsetMicros);
     maxLagMicros = Math.min(maxLagMicros, heartbeat.getMaxClusterTimeLagMicros());
     maxLatestLagMicros = heartbeat.getMaxLatestTimeLagMicros();
+    reportedLagMicros =
+        heartbeat.getReportedTimeMicros() == 0
+            ? 0
+            : ClusterTimes.filterForwardStep(
+                heartbeat.getReportedTimeMicros() - nowMicros - offsetMicros);
+    jumpDetector.recordVote(
+        heartbeat.hasVoteStartMicros() ? heartbeat.getVoteStartMicros() : Long.MAX_VALUE);
+    lifetimeExtensions = heartbeat.getLifetimeExtensionsList();
     // A lead over a lower bound can be a step that the new master has not seen.
     long delayMicros =
         heartbeat.getIsClusterTimeLowerBound() ? 0 : offsetMicros - receivedOffsetMicros;

@@ -6,6 +6,7 @@ import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.GrowthRestriction;
 import io.regionstore.protocol.HeartbeatRequest;
+import io.regionstore.protocol.LifetimeExtension;
 import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.LocateResponse;
 import io.regionstore.protocol.MemtableUsage;
@@ -13,6 +14,8 @@ import io.regionstore.protocol.RegionLocation;
 import io.regionstore.protocol.ShardHeartbeat;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.Environment;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -26,13 +29,19 @@ final class ClusterReplica implements ClusterView {
   private final MapReplica map;
   private final ClockReplica clock;
   private MapReplica.Schemas schemas = new MapReplica.Schemas(0, Map.of());
+
+  /** The schemas that have been used, with the clock's lifetime extensions. */
+  private final Map<Long, TableSchema> extendedSchemasById = new HashMap<>();
+
   private long schemasTerm;
   private MemtableUsage memtableUsage = MemtableUsage.getDefaultInstance();
   private GrowthRestriction growthRestriction = GrowthRestriction.NO_RESTRICTION;
 
   ClusterReplica(Environment environment, MapReplica map) {
     this.map = map;
-    clock = new ClockReplica(environment.getEventLoop()::getMonotonicNanos);
+    clock =
+        new ClockReplica(
+            environment::getWallClockMicros, environment.getEventLoop()::getMonotonicNanos);
   }
 
   /** Takes the times of {@code heartbeat}, and the process's present schemas. */
@@ -42,8 +51,15 @@ final class ClusterReplica implements ClusterView {
     growthRestriction = heartbeat.getGrowthRestriction();
     // A shard that has schemas serves requests, so it takes them only with the cluster time.
     if (shard.getIsJoined() && heartbeat.getClusterTimeMicros() != 0) {
+      List<LifetimeExtension> previousExtensions = clock.getLifetimeExtensions();
+      MapReplica.Schemas previousSchemas = schemas;
       clock.applyHeartbeat(heartbeat);
       schemas = map.getSchemas(heartbeat.getMasterTerm());
+      if (!extendedSchemasById.isEmpty()
+          && !(schemas.schemasById().equals(previousSchemas.schemasById())
+              && clock.getLifetimeExtensions().equals(previousExtensions))) {
+        extendedSchemasById.clear();
+      }
       schemasTerm = heartbeat.getMasterTerm();
     }
   }
@@ -70,7 +86,13 @@ final class ClusterReplica implements ClusterView {
 
   @Override
   public @Nullable TableSchema findSchema(long tableId) {
-    return schemas.schemasById().get(tableId);
+    TableSchema schema = schemas.schemasById().get(tableId);
+    return schema == null || clock.getLifetimeExtensions().isEmpty()
+        ? schema
+        : extendedSchemasById.computeIfAbsent(
+            tableId,
+            _ ->
+                schema.toBuilder().addAllLifetimeExtensions(clock.getLifetimeExtensions()).build());
   }
 
   @Override
@@ -106,10 +128,5 @@ final class ClusterReplica implements ClusterView {
   @Override
   public MemtableUsage getMemtableUsage() {
     return memtableUsage;
-  }
-
-  @Override
-  public long getMaxTimeLagMicros() {
-    return clock.getMaxLagMicros();
   }
 }

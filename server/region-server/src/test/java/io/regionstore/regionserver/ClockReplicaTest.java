@@ -10,7 +10,8 @@ class ClockReplicaTest {
   private static final long LAG_MICROS = 30_000_000;
 
   private long monotonicMicros = 123_456;
-  private final ClockReplica clock = new ClockReplica(() -> monotonicMicros * 1_000);
+  private final ClockReplica clock =
+      new ClockReplica(() -> monotonicMicros + OFFSET_MICROS, () -> monotonicMicros * 1_000);
 
   @Test
   void reportsNoTimeUntilHeartbeatCarriesOne() {

@@ -1,13 +1,15 @@
 package io.regionstore.cli;
 
+import io.regionstore.client.Admin;
 import io.regionstore.client.ClockInfo;
 import io.regionstore.client.RegionStoreClient;
-import io.regionstore.runtime.StoreException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "clock",
@@ -37,22 +39,30 @@ final class ClockCommands {
         "This ends the refusals after a reboot of all hosts or a step of the clocks. If that time is"
             + " ahead, the cells that it has expired are lost permanently."
       },
-      footer = "  regionstore clock confirm --yes")
+      footer = "  regionstore clock confirm")
   static final class ConfirmTime extends ClientCommand {
     @Mixin private Confirmation confirmation;
 
+    @Option(
+        names = "--time",
+        paramLabel = "TIME",
+        description =
+            "The present time, such as 2026-09-22T10:00:00Z. Confirm only a cluster time within 5 s"
+                + " of it.")
+    private @Nullable Instant expectedTime;
+
     @Override
     void execute(RegionStoreClient client) {
-      ClockInfo clock = client.getAdmin().getClockStatus();
-      boolean isConfirmed =
-          confirmation
-              .askUser("Is the cluster time %s correct?".formatted(clock.clusterTime()))
-              .orElseThrow(
-                  () ->
-                      new ParameterException(
-                          command.commandLine(), "--yes is required when there is no terminal"));
-      StoreException.checkArgument(isConfirmed, "not confirmed: the cluster is unchanged");
-      output.printResult(ClockResult.fromInfo(client.getAdmin().confirmClock()));
+      Admin admin = client.getAdmin();
+      Instant time = expectedTime == null ? admin.getClockStatus().clusterTime() : expectedTime;
+      long startNanos = System.nanoTime();
+      confirmation.requireAgreement(
+          command, "Is the cluster time %s correct?".formatted(time), "the cluster");
+      output.printResult(
+          ClockResult.fromInfo(
+              expectedTime == null && confirmation.hasYesOption()
+                  ? admin.confirmClock()
+                  : admin.confirmClock(time.plusNanos(System.nanoTime() - startNanos))));
     }
   }
 

@@ -16,6 +16,10 @@ final class Confirmation {
       description = "Do not ask.")
   private boolean isConfirmed;
 
+  boolean hasYesOption() {
+    return isConfirmed;
+  }
+
   /**
    * Throws unless the user agrees. Without a terminal, only {@code --yes} does that.
    *

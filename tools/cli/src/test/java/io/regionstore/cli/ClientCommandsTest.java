@@ -460,6 +460,8 @@ class ClientCommandsTest {
     assertThat(cluster.queryField("clock status", "has_majority")).containsExactly("true");
     cluster.execute("clock confirm").expectError(2, "--yes is required");
 
+    assertThat(cluster.execute("clock confirm --yes --time 2020-01-01T00:00:00Z").errors())
+        .contains("differs from the stated time");
     assertThat(cluster.queryField("clock confirm --yes", "confirmed")).containsExactly("true");
   }
 

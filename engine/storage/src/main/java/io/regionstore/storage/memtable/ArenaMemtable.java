@@ -74,6 +74,7 @@ public final class ArenaMemtable implements Memtable {
   private long tableId;
   private long sharedBytes;
   private long maxChainBytes;
+  private long minTimestampMicros = Long.MAX_VALUE;
   private long maxTimestampMicros;
   private int minRetentionVersion = Integer.MAX_VALUE;
 
@@ -117,7 +118,7 @@ public final class ArenaMemtable implements Memtable {
       }
       minRetentionVersion =
           Math.min(minRetentionVersion, RetentionVersions.getEarliest(entryValue));
-      updateMaxTimestamp(entryValue);
+      updateTimestampBounds(entryValue);
       addDelta(entryKey, canonicalizer.canonicalize(entryValue), lsn, schema);
       if (isChange) {
         changes.addChange(entry, storeChangeMutations(entryValue));
@@ -169,6 +170,11 @@ public final class ArenaMemtable implements Memtable {
   /** Returns the highest timestamp of the cells that were ever added, or 0. */
   public long getMaxTimestampMicros() {
     return maxTimestampMicros;
+  }
+
+  /** Returns the lowest timestamp of the cells that were ever added, or {@code Long.MAX_VALUE}. */
+  public long getMinTimestampMicros() {
+    return minTimestampMicros;
   }
 
   public long getTableId() {
@@ -239,10 +245,11 @@ public final class ArenaMemtable implements Memtable {
     return lastCreatedRecord + HEADER_BYTES;
   }
 
-  private void updateMaxTimestamp(Slice mutations) {
+  private void updateTimestampBounds(Slice mutations) {
     entryMutation.reset(mutations.getArray(), mutations.getOffset(), mutations.getLength());
     while (entryMutation.advance()) {
       if (entryMutation.getType() == MutationType.SET_CELL) {
+        minTimestampMicros = Math.min(minTimestampMicros, entryMutation.getTimestampMicros());
         maxTimestampMicros = Math.max(maxTimestampMicros, entryMutation.getTimestampMicros());
       }
     }

@@ -252,7 +252,8 @@ public record ReclaimPolicy(Retention retention, long minOperationTimeNanos) {
       totalBytes += cellBytes;
       expiredBytes +=
           cellBytes
-              * estimateShareBefore(range, retention.nowMicros() - maxAgeMicros + delayMicros);
+              * estimateShareBefore(
+                  range, retention.lowerCutoff(retention.nowMicros() - maxAgeMicros + delayMicros));
     }
     return expiredBytes / Math.max(1, totalBytes);
   }

@@ -4,6 +4,7 @@ import io.regionstore.protocol.RetentionRule;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 
 /** The cells of one family that any of several rules expires, each at a time of its own. */
@@ -14,25 +15,29 @@ final class ExpiryBoundary {
    */
   private final NavigableMap<Long, Long> cutoffMicrosByVersionCount = new TreeMap<>();
 
-  /** Adds the cells that {@code rule} expires at {@code nowMicros}. */
-  void addRule(RetentionRule rule, long nowMicros) {
+  /** Adds the cells that {@code rule} expires. {@code computeCutoff} maps an age to a timestamp. */
+  void addRule(RetentionRule rule, LongUnaryOperator computeCutoff) {
     switch (rule.getRuleCase()) {
       case MAX_VERSIONS -> addCutoff(Integer.toUnsignedLong(rule.getMaxVersions()), Long.MAX_VALUE);
       case MAX_AGE_MICROS ->
-          addCutoff(0, rule.getMaxAgeMicros() < 0 ? 0 : nowMicros - rule.getMaxAgeMicros());
-      case ANY_OF -> rule.getAnyOf().getRulesList().forEach(operand -> addRule(operand, nowMicros));
+          addCutoff(
+              0,
+              rule.getMaxAgeMicros() < 0 ? 0 : computeCutoff.applyAsLong(rule.getMaxAgeMicros()));
+      case ANY_OF ->
+          rule.getAnyOf().getRulesList().forEach(operand -> addRule(operand, computeCutoff));
       case ALL_OF ->
           rule.getAllOf().getRulesList().stream()
-              .map(operand -> createFromRule(operand, nowMicros))
+              .map(operand -> createFromRule(operand, computeCutoff))
               .reduce(ExpiryBoundary::intersectWith)
               .ifPresent(boundary -> boundary.cutoffMicrosByVersionCount.forEach(this::addCutoff));
       case RULE_NOT_SET -> {}
     }
   }
 
-  private static ExpiryBoundary createFromRule(RetentionRule rule, long nowMicros) {
+  private static ExpiryBoundary createFromRule(
+      RetentionRule rule, LongUnaryOperator computeCutoff) {
     var boundary = new ExpiryBoundary();
-    boundary.addRule(rule, nowMicros);
+    boundary.addRule(rule, computeCutoff);
     return boundary;
   }
 

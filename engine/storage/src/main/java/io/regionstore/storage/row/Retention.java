@@ -1,5 +1,6 @@
 package io.regionstore.storage.row;
 
+import io.regionstore.protocol.LifetimeExtensions;
 import io.regionstore.protocol.RetentionRule;
 import io.regionstore.protocol.RetentionRules;
 import io.regionstore.protocol.TableSchema;
@@ -95,7 +96,8 @@ public record Retention(TableSchema schema, long nowMicros, boolean appliesVersi
               && Integer.compareUnsigned(newerVersionCount, rule.getMaxVersions()) >= 0;
       case MAX_AGE_MICROS ->
           timestampMicros < nowMicros
-              && Long.compareUnsigned(nowMicros - timestampMicros, rule.getMaxAgeMicros()) > 0;
+              && Long.compareUnsigned(nowMicros - timestampMicros, rule.getMaxAgeMicros()) > 0
+              && timestampMicros < lowerCutoff(nowMicros - rule.getMaxAgeMicros());
       case ANY_OF ->
           hasRuleWithResult(
               rule.getAnyOf(), newerVersionCount, timestampMicros, /* result= */ true);
@@ -105,6 +107,13 @@ public record Retention(TableSchema schema, long nowMicros, boolean appliesVersi
                   rule.getAllOf(), newerVersionCount, timestampMicros, /* result= */ false);
       case RULE_NOT_SET -> false;
     };
+  }
+
+  /** Applies the {@link LifetimeExtensions} to the timestamp below which an age limit expires. */
+  public long lowerCutoff(long cutoffMicros) {
+    return schema.getLifetimeExtensionsCount() == 0
+        ? cutoffMicros
+        : LifetimeExtensions.lowerCutoff(schema.getLifetimeExtensionsList(), cutoffMicros);
   }
 
   /** Returns whether every stored cell of a family up to {@code timestampMicros} has expired. */

@@ -1,9 +1,12 @@
 package io.regionstore.storage.row;
 
 import io.regionstore.protocol.FamilySchema;
+import io.regionstore.protocol.LifetimeExtension;
+import io.regionstore.protocol.LifetimeExtensions;
 import io.regionstore.protocol.RetiredRules;
 import io.regionstore.protocol.TableSchema;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -105,10 +108,19 @@ final class RetiredRuleCombiner {
     var boundariesByFamilyId = new HashMap<Integer, ExpiryBoundary>();
     for (RetiredRules retired : schema.getRetiredRulesList().subList(startVersion, endVersion)) {
       combinedBytes += retired.getSerializedSize();
+      long retiredAtMicros = retired.getRetiredAtMicros();
+      // A later jump of the clocks must not change what the rules had expired.
+      List<LifetimeExtension> extensions =
+          schema.getLifetimeExtensionsList().stream()
+              .filter(extension -> extension.getEndMicros() < retiredAtMicros)
+              .toList();
       for (FamilySchema family : retired.getRules().getFamiliesList()) {
         boundariesByFamilyId
             .computeIfAbsent(family.getFamilyId(), _ -> new ExpiryBoundary())
-            .addRule(family.getRetention(), retired.getRetiredAtMicros());
+            .addRule(
+                family.getRetention(),
+                ageMicros ->
+                    LifetimeExtensions.lowerCutoff(extensions, retiredAtMicros - ageMicros));
       }
     }
 

@@ -2,12 +2,16 @@ package io.regionstore.master.clock;
 
 import io.regionstore.coordination.WallClockReading;
 import io.regionstore.master.store.BootClockSample;
+import io.regionstore.protocol.ClusterTimes;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The boot clocks of the hosts, relative to this process's monotonic clock. One term stores their
@@ -15,40 +19,90 @@ import java.util.TreeMap;
  */
 final class BootClocks {
   /** Bounds the metadata row. The clock ids are random, so the lowest ones are a fair sample. */
-  private static final int MAX_STORED_COUNT = 16;
+  private static final int MAX_STORED_COUNT = 32;
 
   private static final Duration MAX_SAMPLE_AGE = Duration.ofMinutes(1);
 
-  private record Sample(ClockBounds bounds, long receiveNanos) {}
+  /**
+   * A downtime as the hosts that have not rebooted measure it.
+   *
+   * @param runningTimesByHost without suspends, whose length only a hardware clock measures
+   * @param suspendMicros the longest suspend of a host
+   */
+  record Measurement(List<ClockBounds> runningTimesByHost, long suspendMicros) {
+    /** Returns the running time that is nearest to {@code changeMicros}. */
+    long clampChange(long changeMicros) {
+      return ClockBounds.computeMedian(runningTimesByHost).clampOffset(changeMicros);
+    }
 
-  private final Map<Long, Sample> samplesByClockId = new TreeMap<>();
-
-  void recordReading(WallClockReading reading, long sendNanos, long receiveNanos) {
-    // Containers and cloned machines can share a boot id, and still have different clocks.
-    samplesByClockId.put(
-        reading.getBootId() * (2L * reading.getProcessName().hashCode() + 1),
-        new Sample(
-            ClockBounds.fromReading(reading.getBootClockMicros(), sendNanos, receiveNanos),
-            receiveNanos));
+    /** Returns whether a minority of the hosts claims that the wall clocks have fallen behind. */
+    boolean isContradictedBy(long changeMicros, int knownHostCount) {
+      long hostCount =
+          runningTimesByHost.stream()
+              .filter(
+                  time -> ClusterTimes.filterForwardStep(time.minOffsetMicros() - changeMicros) > 0)
+              .count();
+      return ClusterTimes.filterForwardStep(clampChange(changeMicros) - changeMicros) > 0
+          && 2 * hostCount <= Math.min(knownHostCount, MAX_STORED_COUNT);
+    }
   }
 
-  /** Returns the readings to store, for the monotonic time {@code nowNanos}. */
+  private record Sample(
+      String host, WallClockReading reading, ClockBounds bounds, long receiveNanos) {}
+
+  private final Map<Long, Sample> samplesByClockId = new TreeMap<>();
+  private boolean hasUnstoredClock;
+
+  void recordReading(String host, WallClockReading reading, long sendNanos, long receiveNanos) {
+    // Containers and cloned machines can share a boot id, and still have different clocks.
+    Sample previous =
+        samplesByClockId.put(
+            reading.getBootId() * (2L * reading.getProcessName().hashCode() + 1),
+            new Sample(
+                host,
+                reading,
+                ClockBounds.fromReading(reading.getBootClockMicros(), sendNanos, receiveNanos),
+                receiveNanos));
+    hasUnstoredClock |= previous == null && samplesByClockId.size() <= MAX_STORED_COUNT;
+  }
+
+  /** Returns whether a clock has responded for the first time since the previous call. */
+  boolean consumeNewClock() {
+    boolean hasNewClock = hasUnstoredClock;
+    hasUnstoredClock = false;
+    return hasNewClock;
+  }
+
+  /**
+   * Returns the readings to store, for the monotonic time {@code nowNanos}. Each host has one
+   * first.
+   */
   List<BootClockSample> sampleClocks(long nowNanos) {
     samplesByClockId
         .values()
         .removeIf(sample -> nowNanos - sample.receiveNanos() > MAX_SAMPLE_AGE.toNanos());
-    return samplesByClockId.entrySet().stream()
+    var clockIdsByHost = new LinkedHashMap<String, Long>();
+    samplesByClockId.forEach(
+        (clockId, sample) -> clockIdsByHost.putIfAbsent(sample.host(), clockId));
+    return Stream.concat(clockIdsByHost.values().stream(), samplesByClockId.keySet().stream())
+        .distinct()
         .limit(MAX_STORED_COUNT)
-        .map(
-            entry ->
-                BootClockSample.newBuilder()
-                    .setClockId(entry.getKey())
-                    .setMinTimeMicros(
-                        nowNanos / 1_000 + entry.getValue().bounds().minOffsetMicros())
-                    .setMaxTimeMicros(
-                        nowNanos / 1_000 + entry.getValue().bounds().maxOffsetMicros())
-                    .build())
+        .map(clockId -> createStoredSample(clockId, nowNanos))
         .toList();
+  }
+
+  private BootClockSample createStoredSample(long clockId, long nowNanos) {
+    Sample sample = Objects.requireNonNull(samplesByClockId.get(clockId));
+    BootClockSample.Builder stored =
+        BootClockSample.newBuilder()
+            .setClockId(clockId)
+            .setMinTimeMicros(nowNanos / 1_000 + sample.bounds().minOffsetMicros())
+            .setMaxTimeMicros(nowNanos / 1_000 + sample.bounds().maxOffsetMicros())
+            .setSlewMicros(sample.reading().getSlewMicros());
+    if (sample.reading().hasSuspendMicros()) {
+      stored.setSuspendMicros(sample.reading().getSuspendMicros());
+    }
+    return stored.build();
   }
 
   boolean hasReadMostOf(List<BootClockSample> storedSamples) {
@@ -71,22 +125,43 @@ final class BootClocks {
   }
 
   /**
-   * Bounds the time from {@code storedSamples} to the monotonic time {@code endMicros}, by the
-   * median of the clocks that have run since. Returns nothing if no such clock has responded.
+   * Measures the time from {@code storedSamples} to the monotonic time {@code endMicros}, by the
+   * clocks that have run since. Returns nothing if no such clock has responded.
    */
-  Optional<ClockBounds> measureDowntime(List<BootClockSample> storedSamples, long endMicros) {
-    var downtimes = new ArrayList<ClockBounds>();
+  Optional<Measurement> measureDowntime(List<BootClockSample> storedSamples, long endMicros) {
+    var runningTimesByHost = new TreeMap<String, List<ClockBounds>>();
+    long maxSuspendMicros = 0;
     for (BootClockSample stored : storedSamples) {
       Sample sample = samplesByClockId.get(stored.getClockId());
-      if (sample != null) {
-        long minMicros = endMicros + sample.bounds().minOffsetMicros() - stored.getMaxTimeMicros();
-        long maxMicros = endMicros + sample.bounds().maxOffsetMicros() - stored.getMinTimeMicros();
-        // The clock of a machine that has returned to a snapshot proves nothing.
-        if (maxMicros >= 0) {
-          downtimes.add(new ClockBounds(Math.max(0, minMicros), maxMicros));
-        }
+      if (sample == null) {
+        continue;
       }
+      long minMicros = endMicros + sample.bounds().minOffsetMicros() - stored.getMaxTimeMicros();
+      long maxMicros = endMicros + sample.bounds().maxOffsetMicros() - stored.getMinTimeMicros();
+      // The clock of a machine that has returned to a snapshot proves nothing.
+      if (maxMicros < 0) {
+        continue;
+      }
+      long unprovedMicros = 0;
+      if (stored.hasSuspendMicros() && sample.reading().hasSuspendMicros()) {
+        long suspendMicros = sample.reading().getSuspendMicros() - stored.getSuspendMicros();
+        long slewMicros = sample.reading().getSlewMicros() - stored.getSlewMicros();
+        maxSuspendMicros = Math.max(maxSuspendMicros, suspendMicros);
+        unprovedMicros =
+            suspendMicros + slewMicros - ClockBounds.clampToDrift(slewMicros, maxMicros);
+      }
+      runningTimesByHost
+          .computeIfAbsent(sample.host(), _ -> new ArrayList<>())
+          .add(
+              new ClockBounds(
+                  Math.max(0, minMicros - unprovedMicros),
+                  Math.max(0, maxMicros - unprovedMicros)));
     }
-    return Optional.of(ClockBounds.computeMedian(downtimes)).filter(ClockBounds::hasMinimum);
+    return runningTimesByHost.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new Measurement(
+                runningTimesByHost.values().stream().map(ClockBounds::computeMedian).toList(),
+                maxSuspendMicros));
   }
 }

@@ -11,6 +11,15 @@ record ClockBounds(long minOffsetMicros, long maxOffsetMicros) {
   /** The bounds of a host that has not responded. */
   static final ClockBounds UNBOUNDED = new ClockBounds(Long.MIN_VALUE, Long.MAX_VALUE);
 
+  /** Clocks may drift by 500 parts per million, the limit of NTP, without adding up to a step. */
+  private static final long MIN_ELAPSED_TO_DRIFT_RATIO = 2_000;
+
+  /** Returns the part of {@code changeMicros} that drift within {@code elapsedMicros} explains. */
+  static long clampToDrift(long changeMicros, long elapsedMicros) {
+    long maxDriftMicros = elapsedMicros / MIN_ELAPSED_TO_DRIFT_RATIO;
+    return Math.clamp(changeMicros, -maxDriftMicros, maxDriftMicros);
+  }
+
   /** Bounds a clock that was read between {@code sendNanos} and {@code receiveNanos}. */
   static ClockBounds fromReading(long wallClockMicros, long sendNanos, long receiveNanos) {
     return new ClockBounds(

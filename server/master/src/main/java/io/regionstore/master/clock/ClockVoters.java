@@ -20,9 +20,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -39,6 +42,11 @@ import org.jspecify.annotations.Nullable;
 public final class ClockVoters {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
+  /** Heartbeats carry no boot clock. */
+  private static final Duration BOOT_CLOCK_POLL_INTERVAL = Duration.ofSeconds(20);
+
+  private static final Duration BOOT_CLOCK_RETRY_INTERVAL = Duration.ofSeconds(1);
+
   /** Older readings do not count, so that clock errors at different times form no majority. */
   static final Duration MAX_SAMPLE_AGE = Duration.ofMillis(1500);
 
@@ -51,6 +59,10 @@ public final class ClockVoters {
   private final BootClocks bootClocks = new BootClocks();
   private final Map<String, Sample> samplesByName = new HashMap<>();
   private final Map<String, Long> pollNanosByName = new HashMap<>();
+
+  /** The processes whose last poll has succeeded. */
+  private final Set<String> namesWithBootClock = new HashSet<>();
+
   private List<ServerRecord> addedRegionServers = List.of();
 
   public ClockVoters(MasterTerm term, MetadataStore store, FileServiceClient fileService) {
@@ -103,14 +115,35 @@ public final class ClockVoters {
 
   /** Bounds the median clock of all known hosts, whatever the unresponsive ones would report. */
   ClockBounds computeMedianBounds() {
+    return ClockBounds.computeMedian(listHostClocks());
+  }
+
+  /** Bounds the median clock of the hosts that respond. */
+  ClockBounds computeRespondingMedianBounds() {
+    return ClockBounds.computeMedian(
+        listHostClocks().stream().filter(ClockBounds::hasMinimum).toList());
+  }
+
+  /** Returns the monotonic time that all counted readings follow, unless there is none. */
+  OptionalLong findVoteStartMicros() {
+    return state.getClockVoters().stream()
+        .flatMap(voter -> findSample(voter, MAX_SAMPLE_AGE).stream())
+        .mapToLong(sample -> sample.sendNanos() / 1_000)
+        .min();
+  }
+
+  int countHosts() {
+    return listHostClocks().size();
+  }
+
+  private List<ClockBounds> listHostClocks() {
     var clocksByHost = new HashMap<String, List<ClockBounds>>();
     for (ClockVoter voter : state.getClockVoters()) {
       List<ClockBounds> clocks =
           clocksByHost.computeIfAbsent(getHost(voter), _ -> new ArrayList<>());
       findSample(voter, MAX_SAMPLE_AGE).ifPresent(sample -> clocks.add(sample.bounds()));
     }
-    return ClockBounds.computeMedian(
-        clocksByHost.values().stream().map(ClockBounds::computeMedian).toList());
+    return clocksByHost.values().stream().map(ClockBounds::computeMedian).toList();
   }
 
   BootClocks getBootClocks() {
@@ -144,6 +177,7 @@ public final class ClockVoters {
     addedRegionServers = List.of();
     samplesByName.remove(processName);
     pollNanosByName.remove(processName);
+    namesWithBootClock.remove(processName);
     return store.transact(
         edit -> {
           ClockVoter voter = state.findClockVoter(processName);
@@ -192,16 +226,22 @@ public final class ClockVoters {
     return ClockVoter.newBuilder().setRole(role).setName(name).setAddress(address).build();
   }
 
-  /** Heartbeats read a region server's clock, so it is polled only while they fail. */
+  /** Heartbeats read a region server's clock, so it is polled rarely unless they fail. */
   private boolean isPollDue(ClockVoter voter) {
     Long pollNanos = pollNanosByName.get(voter.getName());
     return pollNanos == null
+        || !isRecent(
+            pollNanos,
+            namesWithBootClock.contains(voter.getName())
+                ? BOOT_CLOCK_POLL_INTERVAL
+                : BOOT_CLOCK_RETRY_INTERVAL)
         || (!isRecent(pollNanos, POLL_INTERVAL) && findSample(voter, POLL_INTERVAL).isEmpty());
   }
 
   private CompletableFuture<Void> pollClock(ClockVoter voter) {
     long sendNanos = term.getNowNanos();
     pollNanosByName.put(voter.getName(), sendNanos);
+    namesWithBootClock.remove(voter.getName());
     return term.getContext()
         .transport()
         .call(
@@ -221,9 +261,13 @@ public final class ClockVoters {
     var bounds =
         ClockBounds.fromReading(reading.getWallClockMicros(), sendNanos, term.getNowNanos());
     samplesByName.put(voter.getName(), new Sample(bounds, sendNanos));
-    // A region server's heartbeats carry no boot clock.
-    if (voter.getRole() != NodeRole.REGION_SERVER) {
-      bootClocks.recordReading(reading, sendNanos, term.getNowNanos());
+    if (reading.getBootId() != 0 || reading.getBootClockMicros() != 0) {
+      namesWithBootClock.add(voter.getName());
+      bootClocks.recordReading(
+          getHost(voter.toBuilder().setHostId(reading.getHostId()).build()),
+          reading,
+          sendNanos,
+          term.getNowNanos());
     }
     if (!voter.getHostId().equals(reading.getHostId())) {
       storeVoters(List.of(voter.toBuilder().setHostId(reading.getHostId()).build()));

@@ -11,12 +11,15 @@ import io.regionstore.protocol.ClockStatus;
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.HeartbeatRequest;
 import io.regionstore.protocol.TableSchema;
+import io.regionstore.protocol.WallClockJumpDetector;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -48,8 +51,10 @@ public final class ClusterClock {
   private static final long MAX_SYNCHRONIZED_LAG_MICROS = 1_000_000;
   private static final long STORE_INTERVAL_MICROS = 5_000_000;
 
-  /** Clocks may drift by 500 parts per million, the limit of NTP, without adding up to a step. */
-  private static final long MIN_ELAPSED_TO_DRIFT_RATIO = 2_000;
+  /** How far the time that an operator confirms may be from cluster time. */
+  private static final long MAX_CONFIRMATION_ERROR_MICROS = 5_000_000;
+
+  private static final Duration AGE_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   /** The states of a term, which only advance in this order. */
   private enum State {
@@ -75,14 +80,21 @@ public final class ClusterClock {
   private final CompletableFuture<Void> availability = new CompletableFuture<>();
   private final ClockState initialState;
   private final SuspendDetector suspendDetector;
+  private final WallClockJumpDetector jumpDetector;
   private State state = State.UNKNOWN;
-  private PreviousClockOffsets previousOffsets;
+  private UnconfirmedSteps steps;
   private long startMonotonicMicros;
   private long initialOffsetMicros;
   private long offsetMicros;
   private long uptimeOffsetMicros;
   private long provedDowntimeMicros;
   private long maxLagMicros = Long.MAX_VALUE;
+
+  /** How far the median of the responding hosts is ahead, while that is no majority. */
+  private long reportedLagMicros;
+
+  /** The monotonic time that all readings of the last vote follow. */
+  private long voteStartMicros;
 
   /** The lowest {@link #maxLagMicros} of this term: how far an earlier term's time can be ahead. */
   private long uncertaintyMicros = Long.MAX_VALUE;
@@ -93,6 +105,7 @@ public final class ClusterClock {
   /** The downtime before this term, while it is the last step and no boot clock has measured it. */
   private Optional<Downtime> unmeasuredDowntime = Optional.empty();
 
+  private long slewMicros;
   private long lastVoteMicros;
   private long lastSequence;
   private boolean hasTablesWithoutTime;
@@ -118,8 +131,12 @@ public final class ClusterClock {
             ? metadata.getClockState()
             : ClockMigration.convertSteps(
                 metadata.getClockSteps(), metadata.getClusterTimeMicros());
-    previousOffsets = new PreviousClockOffsets(initialState.getOffsets(), getStepDelayMicros());
+    steps = new UnconfirmedSteps(initialState, getStepDelayMicros());
     suspendDetector = new SuspendDetector(term);
+    jumpDetector =
+        new WallClockJumpDetector(
+            term.getContext().environment()::getWallClockMicros, term::getNowNanos);
+    voteStartMicros = getMonotonicMicros();
   }
 
   public void start() {
@@ -147,13 +164,18 @@ public final class ClusterClock {
     return term.bind(availability);
   }
 
+  /** Returns whether a majority has voted on the time, and no clock suggests that it is behind. */
   public boolean isSynchronized() {
+    return hasSynchronized() && computeTimes().maxLagMicros() == 0;
+  }
+
+  private boolean hasSynchronized() {
     return state == State.SYNCHRONIZED;
   }
 
   /** Returns whether the time is confirmed, and a majority of the known hosts still responds. */
   public boolean hasMajority() {
-    return isSynchronized() && voters.computeMedianBounds().hasMinimum();
+    return hasSynchronized() && reportedLagMicros == 0 && voters.computeMedianBounds().hasMinimum();
   }
 
   /** Returns the processes for whose clocks all tables wait. */
@@ -168,11 +190,6 @@ public final class ClusterClock {
         : List.of();
   }
 
-  /** Returns how far the median clock can be ahead, or 0 if {@link #isSynchronized}. */
-  public long getMaxLagMicros() {
-    return isSynchronized() ? 0 : maxLagMicros;
-  }
-
   /** Returns the cluster time, or throws {@code UNAVAILABLE} unless {@link #isAvailable}. */
   long getTimeMicros() {
     checkMajority(isAvailable());
@@ -185,9 +202,9 @@ public final class ClusterClock {
     return getMonotonicMicros() + uptimeOffsetMicros + provedDowntimeMicros;
   }
 
-  /** Returns the times, or throws {@code UNAVAILABLE} unless {@link #isSynchronized}. */
+  /** Returns the times, or throws {@code UNAVAILABLE} until a majority has voted on them. */
   public ClusterTimes getSynchronizedTimes() {
-    checkMajority(isSynchronized());
+    checkMajority(hasSynchronized());
     return computeTimes();
   }
 
@@ -209,40 +226,63 @@ public final class ClusterClock {
   public ClockStatus getStatus() {
     ClusterTimes times = computeTimes();
     return ClockStatus.newBuilder()
-        .setIsConfirmed(isSynchronized() && times.isConfirmed())
+        .setIsConfirmed(hasSynchronized() && reportedLagMicros == 0 && !times.hasUnconfirmedStep())
         .setClusterTimeMicros(times.nowMicros())
         .setErasureTimeMicros(times.erasureMicros())
         .setLatestTimeMicros(times.latestMicros())
         .setRemainingDelayMicros(
-            times.isConfirmed() ? 0 : previousOffsets.computeRemainingDelayMicros())
+            times.hasUnconfirmedStep()
+                    && steps.getOffsets().isWithinTolerance(computeToleranceMicros())
+                ? steps.getOffsets().computeRemainingDelayMicros()
+                : 0)
         .setHasMajority(hasMajority())
         .addAllUnresponsiveProcessNames(voters.listUnresponsiveNames())
         .build();
   }
 
-  /** Returns what {@code check} and the console report about unconfirmed steps. */
+  public boolean hasUnconfirmedStep() {
+    return isAvailable() && computeTimes().hasUnconfirmedStep();
+  }
+
+  /** Returns what {@code check} and the console report about unconfirmed steps and lags. */
   public List<String> listWarnings() {
-    return isAvailable() && !computeTimes().isConfirmed()
-        ? List.of(
-            "a downtime or step of cluster time is unconfirmed: "
-                + ClusterTimes.CONFIRMATION_ADVICE)
-        : List.of();
+    var warnings = new ArrayList<String>();
+    if (hasUnconfirmedStep()) {
+      warnings.add(
+          "a downtime or step of cluster time is unconfirmed: " + ClusterTimes.CONFIRMATION_ADVICE);
+    }
+    if (state == State.LOWER_BOUND || (hasSynchronized() && reportedLagMicros > 0)) {
+      warnings.add(
+          "cluster time may be behind, so tables with an age limit may refuse requests: "
+              + describeMissingMajority());
+    }
+    return warnings;
   }
 
   /**
    * Confirms every step. It first lets the readings from before the call expire, because the caller
-   * may just have corrected the clocks.
+   * may just have corrected the clocks. A failure is not retryable, since a retry would confirm
+   * whatever time the hosts report later.
+   *
+   * @param expectedTimeMicros the time that the caller states to be correct, or 0 for any
    */
-  public CompletableFuture<ClockStatus> confirmTime() {
+  public CompletableFuture<ClockStatus> confirmTime(long expectedTimeMicros) {
+    long expectedOffsetMicros = expectedTimeMicros - getMonotonicMicros();
     return term.bind(Futures.sleep(term.getLoop(), ClockVoters.MAX_SAMPLE_AGE))
         .thenCompose(
             _ -> {
               updateOffset();
-              checkMajority(
+              StoreException.checkArgument(
                   hasMajority()
                       && maxLagMicros <= MAX_SYNCHRONIZED_LAG_MICROS
-                      && isKeptByMajority(voters.computeMedianBounds()));
-              previousOffsets.confirmSteps();
+                      && isKeptByMajority(voters.computeMedianBounds()),
+                  "the time is not confirmed, because " + describeMissingMajority());
+              long errorMicros = offsetMicros - expectedOffsetMicros;
+              StoreException.checkArgument(
+                  expectedTimeMicros == 0 || Math.abs(errorMicros) <= MAX_CONFIRMATION_ERROR_MICROS,
+                  "the time is not confirmed, because cluster time differs from the stated time by %d s: check it again with 'regionstore clock status'"
+                      .formatted(errorMicros / 1_000_000));
+              steps.confirmSteps();
               return store.update(this::putTimeRows);
             })
         .thenApply(_ -> getStatus());
@@ -257,20 +297,28 @@ public final class ClusterClock {
     ClusterTimes times = computeTimes();
     heartbeat
         .setClockSequence(++lastSequence)
+        .setIsClusterTimeLowerBound(!hasSynchronized())
+        .setMaxClusterTimeLagMicros(hasSynchronized() ? 0 : maxLagMicros)
+        .setReportedTimeMicros(reportedLagMicros == 0 ? 0 : times.nowMicros() + reportedLagMicros)
+        .setVoteStartMicros(voteStartMicros - maxMonotonicLeadMicros)
         .setClusterTimeMicros(times.nowMicros())
         .setUptimeMicros(getUptimeMicros())
         .setErasureTimeMicros(times.erasureMicros())
         .setTrustedTimeMicros(times.trustedMicros())
         .setLatestTimeMicros(times.latestMicros())
-        .setMaxLatestTimeLagMicros(previousOffsets.computeMaxLatestLagMicros(times.nowMicros()))
+        .setMaxLatestTimeLagMicros(steps.getOffsets().computeMaxLatestLagMicros(times.nowMicros()))
+        .addAllLifetimeExtensions(steps.listExtensions())
         .setMaxProtectedTimestampMicros(times.maxProtectedTimestampMicros());
-    if (isSynchronized()) {
+    if (hasSynchronized()) {
       heartbeat.setMaxClockOffsetMicros(offsetMicros + uncertaintyMicros + maxMonotonicLeadMicros);
     }
   }
 
   private ClusterTimes computeTimes() {
-    return previousOffsets.computeTimes(getTimeMicros());
+    return steps
+        .getOffsets()
+        .computeTimes(getTimeMicros())
+        .withLag(reportedLagMicros + jumpDetector.measureJumpMicros());
   }
 
   private void checkMajority(boolean hasMajority) {
@@ -286,6 +334,7 @@ public final class ClusterClock {
   private void startVoting() {
     term.schedule(EARLY_VOTE_INTERVAL, () -> voteEarly(EARLY_VOTE_COUNT));
     term.runPeriodically(term.getSetting(MasterSettings.HEARTBEAT_INTERVAL), this::runVote);
+    term.runPeriodically(AGE_CHECK_INTERVAL, this::confirmAgedSteps);
     term.schedule(
         MAJORITY_TIMEOUT,
         () -> {
@@ -345,12 +394,14 @@ public final class ClusterClock {
       initializeOffset(median.minOffsetMicros());
     }
     offsetMicros = median.clampOffset(offsetMicros);
+    recordSlew();
     boolean hasStepped = ClusterTimes.isStep(offsetMicros - recordedOffsetMicros);
     maxLagMicros = median.computeMaxLagMicros(offsetMicros);
     uncertaintyMicros = Math.min(uncertaintyMicros, maxLagMicros);
+    updateReportedLag();
     long elapsedMicros = getMonotonicMicros() - lastVoteMicros;
     lastVoteMicros += elapsedMicros;
-    boolean wasSynchronized = isSynchronized();
+    boolean wasSynchronized = hasSynchronized();
     if (maxLagMicros <= MAX_SYNCHRONIZED_LAG_MICROS) {
       state = State.SYNCHRONIZED;
     }
@@ -359,19 +410,34 @@ public final class ClusterClock {
     } else if (hasStepped) {
       recordStep();
     } else if (isKeptByMajority(median)) {
-      previousOffsets.advanceAges(elapsedMicros);
-      long maxDriftMicros = elapsedMicros / MIN_ELAPSED_TO_DRIFT_RATIO;
+      steps.getOffsets().advanceAges(elapsedMicros);
       recordedOffsetMicros +=
-          Math.clamp(offsetMicros - recordedOffsetMicros, -maxDriftMicros, maxDriftMicros);
+          ClockBounds.clampToDrift(offsetMicros - recordedOffsetMicros, elapsedMicros);
     }
-    boolean hasChanged = applyLateProof() || hasStepped || isSynchronized() != wasSynchronized;
+    boolean hasChanged = applyLateProof() || hasStepped || hasSynchronized() != wasSynchronized;
     storeTimeIfDue(hasChanged);
-    if (isSynchronized()) {
+    if (hasSynchronized()) {
       availability.complete(null);
     }
     if (hasChanged) {
       listWarnings()
           .forEach(warning -> LOGGER.warn("Some writes may be refused, because {}", warning));
+    }
+  }
+
+  /**
+   * Without a majority, the time cannot follow a downtime or a suspend that correct clocks show.
+   */
+  private void updateReportedLag() {
+    OptionalLong startMicros = voters.findVoteStartMicros();
+    if (startMicros.isPresent()) {
+      voteStartMicros = startMicros.getAsLong();
+      jumpDetector.recordVote(voteStartMicros);
+      reportedLagMicros =
+          ClusterTimes.isStep(maxLagMicros)
+              ? ClusterTimes.filterForwardStep(
+                  voters.computeRespondingMedianBounds().minOffsetMicros() - offsetMicros)
+              : 0;
     }
   }
 
@@ -382,17 +448,12 @@ public final class ClusterClock {
 
   /** Evaluates the whole change since the stored time again, until the term is synchronized. */
   private void recordDowntime() {
-    long changeMicros = offsetMicros - initialOffsetMicros;
-    Optional<ClockBounds> proof = measureDowntime();
-    provedDowntimeMicros = proof.map(bounds -> bounds.clampOffset(changeMicros)).orElse(0L);
-    if (!isSynchronized()) {
-      // A lower bound that lacks part of the downtime is no step back.
-      provedDowntimeMicros = Math.clamp(changeMicros, 0, provedDowntimeMicros);
-    }
+    var downtime =
+        new Downtime(offsetMicros - initialOffsetMicros, getMonotonicMicros() + offsetMicros);
+    Optional<BootClocks.Measurement> proof = measureDowntime(downtime);
     recordedOffsetMicros = offsetMicros;
-    var downtime = new Downtime(changeMicros, getMonotonicMicros() + offsetMicros);
     unmeasuredDowntime = proof.isPresent() ? Optional.empty() : Optional.of(downtime);
-    recordUnprovedPart(downtime, provedDowntimeMicros);
+    provedDowntimeMicros = recordUnprovedPart(downtime, proof);
   }
 
   /**
@@ -400,44 +461,73 @@ public final class ClusterClock {
    * uptime does not advance, because that would expire the ids of running operations.
    */
   private boolean applyLateProof() {
-    if (unmeasuredDowntime.isEmpty() || !isAvailable() || computeTimes().isConfirmed()) {
+    if (unmeasuredDowntime.isEmpty() || !hasUnconfirmedStep()) {
       return false;
     }
     Downtime downtime = unmeasuredDowntime.get();
-    Optional<ClockBounds> proof = measureDowntime();
+    Optional<BootClocks.Measurement> proof = measureDowntime(downtime);
     if (proof.isPresent()) {
       unmeasuredDowntime = Optional.empty();
-      recordUnprovedPart(downtime, proof.get().clampOffset(downtime.sizeMicros()));
+      recordUnprovedPart(downtime, proof);
     }
     return proof.isPresent();
   }
 
-  private Optional<ClockBounds> measureDowntime() {
+  private Optional<BootClocks.Measurement> measureDowntime(Downtime downtime) {
     return voters
         .getBootClocks()
-        .measureDowntime(initialState.getBootClocksList(), startMonotonicMicros);
+        .measureDowntime(initialState.getBootClocksList(), startMonotonicMicros)
+        .filter(
+            proof ->
+                !hasSynchronized()
+                    || !proof.isContradictedBy(downtime.sizeMicros(), voters.countHosts()));
   }
 
-  /** Replaces the steps of this term by {@code downtime} without {@code provedMicros}. */
-  private void recordUnprovedPart(Downtime downtime, long provedMicros) {
+  /**
+   * Replaces the steps of this term by the rest of {@code downtime}, and returns the proved part.
+   */
+  private long recordUnprovedPart(Downtime downtime, Optional<BootClocks.Measurement> proof) {
     long nowMicros = downtime.endMicros();
-    previousOffsets = new PreviousClockOffsets(initialState.getOffsets(), getStepDelayMicros());
+    long provedMicros = proof.map(it -> it.clampChange(downtime.sizeMicros())).orElse(0L);
+    if (!hasSynchronized()) {
+      // A lower bound that lacks part of the downtime is no step back.
+      provedMicros = Math.clamp(downtime.sizeMicros(), 0, provedMicros);
+    }
+    steps = new UnconfirmedSteps(initialState, getStepDelayMicros());
     // 0.1.0 stored no time, so any earlier time may be the correct one.
     long stepMicros = hasTablesWithoutTime ? nowMicros : downtime.sizeMicros() - provedMicros;
     if (!ClusterTimes.isStep(stepMicros)) {
-      return;
+      return provedMicros;
     }
-    // No boot clock counts a pause of the virtual machines, so clocks that start behind every
-    // stored
-    // time assign no timestamp even with a proof.
-    if (stepMicros < 0
-        && unmeasuredDowntime.isEmpty()
-        && isSynchronized()
-        && !previousOffsets.endsBeforeErasureTime(downtime.sizeMicros())) {
-      previousOffsets.recordJump(stepMicros, nowMicros);
+    if (proof.isPresent() && hasSynchronized()) {
+      steps.recordMeasuredDowntime(
+          stepMicros, downtime.sizeMicros(), proof.get().suspendMicros(), nowMicros);
     } else {
-      previousOffsets.recordDowntime(stepMicros, nowMicros);
+      steps.recordUnmeasuredDowntime(stepMicros, nowMicros);
     }
+    return provedMicros;
+  }
+
+  private void confirmAgedSteps() {
+    if (hasSynchronized() && !steps.getOffsets().isEmpty()) {
+      steps.confirmAgedSteps(computeToleranceMicros());
+    }
+  }
+
+  private long computeToleranceMicros() {
+    return StepTolerance.computeMicros(
+        store.getState(),
+        getStepDelayMicros(),
+        TimeUnit.MICROSECONDS.convert(term.getSetting(MasterSettings.UNDO_PERIOD)));
+  }
+
+  /** A time service that slews the wall clock changes the monotonic clock alike. */
+  private void recordSlew() {
+    long newSlewMicros = term.getContext().environment().readBootClock().slewMicros();
+    if (hasSynchronized()) {
+      recordedOffsetMicros -= newSlewMicros - slewMicros;
+    }
+    slewMicros = newSlewMicros;
   }
 
   private void recordStep() {
@@ -447,20 +537,15 @@ public final class ClusterClock {
     unmeasuredDowntime = Optional.empty();
     LOGGER.warn("Cluster time has stepped by {} ms", stepMicros / 1_000);
     // One hardware clock sets both clocks after a suspend, so their agreement proves nothing.
-    long suspendMicros = suspendDetector.consumeSuspendMicros(stepMicros);
-    if (suspendMicros != 0) {
-      previousOffsets.recordSuspend(suspendMicros, nowMicros);
-    }
-    if (stepMicros != suspendMicros) {
-      previousOffsets.recordJump(stepMicros - suspendMicros, nowMicros);
-    }
+    steps.recordStep(stepMicros, suspendDetector.consumeSuspendMicros(), nowMicros);
   }
 
   private void storeTimeIfDue(boolean hasChanged) {
     long timeMicros = getMonotonicMicros() + offsetMicros;
     MetadataState metadata = store.getState();
     if (!hasChanged && hasStoredTime) {
-      if (Math.abs(timeMicros - metadata.getClusterTimeMicros()) < STORE_INTERVAL_MICROS) {
+      if (!voters.getBootClocks().consumeNewClock()
+          && Math.abs(timeMicros - metadata.getClusterTimeMicros()) < STORE_INTERVAL_MICROS) {
         return;
       }
       // Periodic commits would exhaust the disk space that a purge needs.
@@ -474,7 +559,7 @@ public final class ClusterClock {
         store.update(
             edit -> {
               if (!metadata.getClockState().hasOffsets()) {
-                long maxTimeMicros = isSynchronized() ? timeMicros : Long.MAX_VALUE;
+                long maxTimeMicros = hasSynchronized() ? timeMicros : Long.MAX_VALUE;
                 ClockMigration.finalizeSchemas(metadata, maxTimeMicros, edit);
               }
               putTimeRows(edit);
@@ -489,11 +574,10 @@ public final class ClusterClock {
     edit.putRow(MetadataRows.ofClusterTime(nowNanos / 1_000 + offsetMicros));
     edit.putRow(
         MetadataRows.of(
-            ClockState.newBuilder()
+            steps.toBuilder()
                 .setUptimeMicros(uptimeMicros)
-                .setOffsets(previousOffsets.toMessage())
                 .addAllBootClocks(
-                    isSynchronized()
+                    hasSynchronized()
                         ? voters.getBootClocks().sampleClocks(nowNanos)
                         // The next term can then prove the downtime that this one has not counted.
                         : BootClocks.advanceSamples(

@@ -15,8 +15,9 @@ import java.util.stream.LongStream;
  * downtimes change nothing here.
  *
  * <p>The erasure time is the earliest of them. It is not ahead if the clocks were correct at any
- * moment within the step delay. The latest time excludes the jumps and includes the downtimes. The
- * trusted time differs from it only after a step that looks like the correction of an earlier one.
+ * moment since the last confirmation. The latest time excludes the jumps and includes the
+ * downtimes. The trusted time differs from it only after a step that looks like the correction of
+ * an earlier one.
  */
 final class PreviousClockOffsets {
   /** Bounds the metadata row. */
@@ -34,7 +35,7 @@ final class PreviousClockOffsets {
   private long latestLagMicros;
   private long unmeasuredDowntimeStartMicros;
 
-  /** {@code stepDelayMicros} is the age at which a step is confirmed. */
+  /** {@code stepDelayMicros} is the age at which a small step is confirmed. */
   PreviousClockOffsets(ClockOffsets stored, long stepDelayMicros) {
     this.stepDelayMicros = stepDelayMicros;
     stored.getPreviousOffsetsList().forEach(offset -> offsets.add(offset.toBuilder()));
@@ -45,17 +46,29 @@ final class PreviousClockOffsets {
 
   ClusterTimes computeTimes(long nowMicros) {
     long erasureMicros = Math.max(0, nowMicros - streamLags(_ -> true).reduce(0, Math::max));
-    long timeWithoutJumpsMicros =
-        isForwardStep(latestLagMicros) ? nowMicros - latestLagMicros : erasureMicros;
+    // Regions also protect their explicit timestamps. This bound stops advancing after the delay,
+    // so
+    // that a step which only the operator can confirm does not refuse updates of later cells.
+    long protectionMicros =
+        offsets.isEmpty()
+            ? nowMicros
+            : nowMicros - Math.max(0, offsets.getLast().getAgeMicros() - stepDelayMicros);
+    long jumpMicros = isForwardStep(latestLagMicros) ? latestLagMicros : nowMicros - erasureMicros;
     long maxProtectedMicros =
         offsets.stream()
             .filter(offset -> isForwardStep(offset.getLagMicros()))
-            .mapToLong(offset -> computeMaxTimestampMicros(offset, nowMicros))
-            .reduce(timeWithoutJumpsMicros + MAX_CLIENT_CLOCK_LEAD_MICROS, Math::max);
+            .mapToLong(offset -> computeMaxTimestampMicros(offset, protectionMicros))
+            .reduce(protectionMicros - jumpMicros + MAX_CLIENT_CLOCK_LEAD_MICROS, Math::max);
     long trustedMicros = nowMicros - Math.min(0, trustedLagMicros);
     long latestMicros = Math.max(trustedMicros, nowMicros - latestLagMicros);
     return new ClusterTimes(
-        nowMicros, erasureMicros, trustedMicros, latestMicros, maxProtectedMicros);
+        nowMicros,
+        erasureMicros,
+        trustedMicros,
+        latestMicros,
+        maxProtectedMicros,
+        /* reportedLagMicros= */ 0,
+        /* maxLagMicros= */ 0);
   }
 
   /** Returns the downtime that the latest time may lack. */
@@ -123,10 +136,48 @@ final class PreviousClockOffsets {
     addOffset(sizeMicros, nowMicros, /* isDowntime= */ true);
   }
 
-  /** Adds {@code elapsedMicros} to each age, and confirms the steps that reach the delay. */
   void advanceAges(long elapsedMicros) {
     offsets.forEach(offset -> offset.setAgeMicros(offset.getAgeMicros() + elapsedMicros));
-    if (offsets.removeIf(offset -> offset.getAgeMicros() >= stepDelayMicros)) {
+  }
+
+  boolean isEmpty() {
+    return offsets.isEmpty();
+  }
+
+  /**
+   * Returns whether running time can confirm the present time: it and the latest time are within
+   * {@code toleranceMicros} of the last confirmed time, which is the oldest offset.
+   */
+  boolean isWithinTolerance(long toleranceMicros) {
+    return offsets.isEmpty()
+        || (Math.abs(offsets.getFirst().getLagMicros()) <= toleranceMicros
+            && -latestLagMicros <= toleranceMicros);
+  }
+
+  /** Confirms the steps that have reached the delay, as far as {@code toleranceMicros} allows. */
+  void confirmAgedSteps(long toleranceMicros) {
+    if (!isWithinTolerance(toleranceMicros)) {
+      return;
+    }
+    int count =
+        (int)
+            offsets.stream().takeWhile(offset -> offset.getAgeMicros() >= stepDelayMicros).count();
+    // The first remaining offset becomes the confirmed time.
+    while (count > 0
+        && count < offsets.size()
+        && Math.abs(offsets.get(count).getLagMicros()) > toleranceMicros) {
+      count--;
+    }
+    removeOldestOffsets(count);
+  }
+
+  void confirmSteps() {
+    removeOldestOffsets(offsets.size());
+  }
+
+  private void removeOldestOffsets(int count) {
+    if (count > 0) {
+      offsets.subList(0, count).clear();
       long minLagMicros = streamLags(_ -> true).reduce(0, Math::min);
       trustedLagMicros =
           Math.clamp(trustedLagMicros, minLagMicros, streamLags(_ -> true).reduce(0, Math::max));
@@ -139,10 +190,6 @@ final class PreviousClockOffsets {
     if (!isForwardStep(-latestLagMicros)) {
       unmeasuredDowntimeStartMicros = 0;
     }
-  }
-
-  void confirmSteps() {
-    advanceAges(stepDelayMicros);
   }
 
   ClockOffsets toMessage() {
@@ -193,6 +240,6 @@ final class PreviousClockOffsets {
   }
 
   private static boolean isForwardStep(long changeMicros) {
-    return changeMicros > 0 && ClusterTimes.isStep(changeMicros);
+    return ClusterTimes.filterForwardStep(changeMicros) != 0;
   }
 }

@@ -1,7 +1,6 @@
 package io.regionstore.master.clock;
 
 import io.regionstore.master.term.MasterTerm;
-import io.regionstore.protocol.ClusterTimes;
 
 /**
  * Measures the suspends of the master's machine. They advance its boot clock and not its monotonic
@@ -16,20 +15,12 @@ final class SuspendDetector {
     bootClockAtLastStep = readBootClock(term);
   }
 
-  /**
-   * Returns the part of {@code stepMicros} that the suspends since the previous call explain, or 0.
-   * One host's boot clock can be wrong, so the result never exceeds the step that a majority has
-   * made.
-   */
-  long consumeSuspendMicros(long stepMicros) {
+  /** Returns a lower bound on the suspends since the previous call. */
+  long consumeSuspendMicros() {
     ClockBounds bootClock = readBootClock(term);
-    long suspendMicros =
-        Math.min(stepMicros, bootClock.minOffsetMicros() - bootClockAtLastStep.maxOffsetMicros());
+    long suspendMicros = bootClock.minOffsetMicros() - bootClockAtLastStep.maxOffsetMicros();
     bootClockAtLastStep = bootClock;
-    if (!ClusterTimes.isStep(Math.max(0, suspendMicros))) {
-      return 0;
-    }
-    return ClusterTimes.isStep(stepMicros - suspendMicros) ? suspendMicros : stepMicros;
+    return suspendMicros;
   }
 
   private static ClockBounds readBootClock(MasterTerm term) {

@@ -191,8 +191,6 @@ final class HeartbeatSender {
         HeartbeatRequest.newBuilder()
             .setMasterTerm(term.getNumber())
             .setMasterAddress(masterAddress)
-            .setIsClusterTimeLowerBound(!clock.isSynchronized())
-            .setMaxClusterTimeLagMicros(clock.getMaxLagMicros())
             .setGrowthRestriction(growthLimiter.getRestriction())
             .setMemtableUsage(memtableUsage);
     for (ServerSession shard : process.shards) {

@@ -115,6 +115,9 @@ public final class SchemaRules {
     }
     ClusterTimes times = clock.get();
     boolean relaxesAgeLimit = relaxesAgeLimit(current, next);
+    if (relaxesAgeLimit && times.maxLagMicros() > 0) {
+      throw times.createExpiredCellError("the longer age limit would keep");
+    }
     checkArgument(
         !relaxesAgeLimit || times.isConfirmed(),
         "table '%s' is unchanged, because an unconfirmed downtime or step of cluster time leaves it open which cells its age limit has expired: %s"

@@ -65,7 +65,7 @@ public final class MasterSettings {
       definePositiveDuration(
           "master.clock-step-delay",
           "24h",
-          "The running time after which an [unconfirmed time](../guides/clocks.md) counts as confirmed.");
+          "The running time after which an [unconfirmed time](../guides/clocks.md) counts as confirmed, if it is within 1% of every age limit.");
 
   public static final Setting<Duration> UNDO_PERIOD =
       definePositiveDuration(

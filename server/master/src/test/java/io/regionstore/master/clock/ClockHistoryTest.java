@@ -24,6 +24,7 @@ class ClockHistoryTest {
         new PreviousClockOffsets(ClockOffsets.getDefaultInstance(), DELAY_MICROS);
     long trueMicros = 1_000 * DELAY_MICROS;
     long errorMicros;
+    long toleranceMicros = Long.MAX_VALUE;
 
     History(int seed) {
       random = new SplittableRandom(seed);
@@ -44,6 +45,7 @@ class ClockHistoryTest {
     void advanceTime(long elapsedMicros) {
       trueMicros += elapsedMicros;
       offsets.advanceAges(elapsedMicros);
+      offsets.confirmAgedSteps(toleranceMicros);
       offsets = new PreviousClockOffsets(offsets.toMessage(), DELAY_MICROS);
     }
 
@@ -93,6 +95,36 @@ class ClockHistoryTest {
           }
           assertThat(history.offsets.toMessage().getPreviousOffsetsCount()).isEqualTo(64);
         });
+  }
+
+  @Test
+  void runningTimeConfirmsNoErrorBeyondTolerance() {
+    runHistories(
+        history -> {
+          history.toleranceMicros = MINUTE_MICROS / 2;
+          for (int index = 0; index < 100; index++) {
+            history.setError(history.chooseErrorMicros());
+            history.advanceTime(history.random.nextLong(2 * DELAY_MICROS));
+            assertThat(history.trueMicros)
+                .isBetween(
+                    history.computeTimes().erasureMicros(), history.computeTimes().latestMicros());
+          }
+          history.setError(0);
+          history.advanceTime(DELAY_MICROS);
+          assertThat(history.offsets.toMessage()).isEqualTo(ClockOffsets.getDefaultInstance());
+        });
+  }
+
+  @Test
+  void runningTimeConfirmsNoSumOfSmallSteps() {
+    var history = new History(/* seed= */ 0);
+    history.toleranceMicros = MINUTE_MICROS;
+    for (int index = 0; index < 100; index++) {
+      history.setError(history.errorMicros + MINUTE_MICROS);
+      history.advanceTime(DELAY_MICROS / 10);
+    }
+
+    assertThat(history.computeTimes().erasureMicros()).isEqualTo(history.trueMicros);
   }
 
   @Test

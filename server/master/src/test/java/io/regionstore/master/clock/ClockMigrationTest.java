@@ -37,7 +37,9 @@ class ClockMigrationTest {
                 997 * HOUR_MICROS,
                 1_001 * HOUR_MICROS,
                 1_002 * HOUR_MICROS,
-                STORED_MICROS));
+                STORED_MICROS,
+                /* reportedLagMicros= */ 0,
+                /* maxLagMicros= */ 0));
   }
 
   @ParameterizedTest(name = "{0}")

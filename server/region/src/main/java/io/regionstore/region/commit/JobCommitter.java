@@ -140,7 +140,7 @@ public final class JobCommitter {
         .map(
             file ->
                 file.toBuilder()
-                    .setWriteTimeMicros(host.cluster().getClusterTimes().latestMicros())
+                    .setWriteTimeMicros(host.cluster().getClusterTimes().getMaxTimeMicros())
                     .build())
         .toList();
   }

@@ -1,15 +1,14 @@
 package io.regionstore.region.core;
 
 import io.regionstore.metadata.ClusterView;
+import io.regionstore.protocol.AgeLimits;
 import io.regionstore.protocol.ClusterTimes;
-import io.regionstore.protocol.RetentionRule;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  * has its own sequence, so one that is ahead affects no other table.
  */
 public final class TimestampSource {
-  /** A timestamp that is behind shortens its cell's lifetime, by at most 1% with this ratio. */
-  private static final int MIN_AGE_TO_LAG_RATIO = 100;
-
   /** The next millisecond after this is still a valid timestamp. */
   private static final long MAX_LAST_TIMESTAMP_MICROS = Long.MAX_VALUE - 1001;
 
@@ -46,12 +42,13 @@ public final class TimestampSource {
    * UNAVAILABLE} while cluster time may be so far behind that the cell would expire early.
    */
   public long assignTimestampMicros(TableSchema schema) {
-    long lagMicros = cluster.getMaxTimeLagMicros();
+    ClusterTimes times = cluster.getClusterTimes();
+    long lagMicros = times.maxLagMicros();
     if (exceedsLagLimit(schema, lagMicros)) {
       throw new StoreException(
           ErrorCode.UNAVAILABLE,
-          "table '%s' has an age limit, so no timestamp is assigned until the hosts confirm cluster time: start the processes that are down or declare them lost; if none is, %s"
-              .formatted(schema.getName(), ClusterTimes.CONFIRMATION_ADVICE));
+          "table '%s' has an age limit, so no timestamp is assigned until the hosts confirm cluster time: %s"
+              .formatted(schema.getName(), ClusterTimes.LAG_ADVICE));
     }
     Sequence sequence = getSequence(schema.getTableId());
     long lastMicros = sequence.lastTimestampMicros;
@@ -62,7 +59,6 @@ public final class TimestampSource {
               .formatted(schema.getName(), lastMicros));
     }
     // An unconfirmed step back would make the cell expire early once the clocks are corrected.
-    ClusterTimes times = cluster.getClusterTimes();
     long nowMicros =
         exceedsLagLimit(schema, times.latestMicros() - times.trustedMicros())
             ? times.latestMicros()
@@ -126,17 +122,9 @@ public final class TimestampSource {
     return lastSequence;
   }
 
+  /** A timestamp that is behind shortens the lifetime of its cell. */
   private static boolean exceedsLagLimit(TableSchema schema, long lagMicros) {
     return lagMicros > 0
-        && schema.getFamiliesList().stream()
-            .anyMatch(family -> exceedsLagLimit(family.getRetention(), lagMicros));
-  }
-
-  private static boolean exceedsLagLimit(RetentionRule rule, long lagMicros) {
-    return rule.hasMaxAgeMicros()
-        ? lagMicros > Long.divideUnsigned(rule.getMaxAgeMicros(), MIN_AGE_TO_LAG_RATIO)
-        : Stream.concat(
-                rule.getAnyOf().getRulesList().stream(), rule.getAllOf().getRulesList().stream())
-            .anyMatch(operand -> exceedsLagLimit(operand, lagMicros));
+        && lagMicros > AgeLimits.computeToleranceMicros(AgeLimits.findShortestMicros(schema));
   }
 }

@@ -134,9 +134,8 @@ final class MutationResolver {
                   setsCell,
                   schema,
                   host.getStorageTimes(),
-                  Math.max(
-                      host.cluster().getClusterTimes().maxProtectedTimestampMicros(),
-                      region.getMaxExplicitTimestampMicros()),
+                  UpdateReader.getMaxProtectedTimestampMicros(
+                      region, host.cluster().getClusterTimes()),
                   context);
       if (wholeRow != null) {
         replaceMutations(output, wholeRow);
@@ -241,16 +240,16 @@ final class MutationResolver {
    */
   private static byte[] applyToColumns(
       byte[] oldCells, byte[] columnMutations, TableSchema schema, ClusterTimes times) {
-    byte[] visibleCells =
-        RowMerger.applyMutations(oldCells, columnMutations, schema, times.latestMicros());
     if (times.isConfirmed() || !Retention.hasAgeLimit(schema)) {
-      return visibleCells;
+      return RowMerger.applyMutations(oldCells, columnMutations, schema, times.latestMicros());
     }
     byte[] storedCells =
         RowMerger.applyMutations(oldCells, columnMutations, schema, times.erasureMicros());
-    if (RowMerger.mayRevealHiddenCell(storedCells, visibleCells, schema)) {
-      throw ClusterTimes.createHiddenCellError(
-          "the delete of a time range would reveal", times.latestMicros() - times.erasureMicros());
+    // Clocks that booted behind hide a downtime of any length.
+    byte[] cellsAtAnyTime =
+        RowMerger.applyMutations(oldCells, columnMutations, schema, Long.MAX_VALUE);
+    if (RowMerger.mayRevealHiddenCell(storedCells, cellsAtAnyTime, schema)) {
+      throw times.createExpiredCellError("the delete of a time range would reveal");
     }
     return storedCells;
   }

@@ -201,7 +201,7 @@ public final class RangeDeleteHandler {
                 .setEndKey(tombstone.getEndKey())
                 .setPosition(host.timestamps().assignPosition(record.getTableId()))
                 .setStreamId(streamId)
-                .setWriteTimeMicros(host.cluster().getClusterTimes().latestMicros())
+                .setWriteTimeMicros(host.cluster().getClusterTimes().getMaxTimeMicros())
                 .build());
   }
 

@@ -3,6 +3,7 @@ package io.regionstore.region.request;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
+import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.GetResponse;
@@ -117,7 +118,7 @@ public final class ReadHandler {
   private GetResponse readRows(GetRequest request, AtomicInteger maxKeyCount, ReadContext context) {
     RequestRouter.Routes routes =
         router.getReadRoutes(request.getTableId(), request.getSchemaVersion());
-    long nowMicros = host.cluster().getClusterTimeMicros();
+    ClusterTimes times = host.cluster().getClusterTimes();
     GetResponse.Builder response = GetResponse.newBuilder();
     var rejections = new Rejections();
     var loads = new ArrayList<CompletableFuture<Void>>();
@@ -137,10 +138,13 @@ public final class ReadHandler {
           long previousLsn = context.getNewestLsn();
           cells =
               UnsafeByteOperations.unsafeWrap(
-                  region
-                      .getStore()
-                      .readRow(
-                          key, request.getSelection(), routes.getSchema(), nowMicros, context));
+                  ExpiryCheck.readRow(
+                      region.getStore(),
+                      key,
+                      request.getSelection(),
+                      routes.getSchema(),
+                      times,
+                      context));
           if (discardReadIfItAwaitsSpace(context, previousLsn)) {
             cells = ByteString.EMPTY;
             rejections.add(index, Rejections.createOverloaded(OverloadCause.DISK_FULL));
@@ -191,6 +195,11 @@ public final class ReadHandler {
               ? routes.createRejection(firstBound, isReverse)
               : createOverloadRejection();
       return ScanResponse.newBuilder().setRejection(rejection).build();
+    }
+    ClusterTimes times = host.cluster().getClusterTimes();
+    if (ExpiryCheck.mayScanExpiredCell(region.getStore(), routes.getSchema(), times)) {
+      return rejectScan(
+          Rejections.createFromFailure(times.createExpiredCellError("the scan may return")));
     }
     long previousLsn = context.getNewestLsn();
     ScanResponse page =

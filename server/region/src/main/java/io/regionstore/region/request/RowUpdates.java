@@ -19,6 +19,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
@@ -42,7 +43,8 @@ final class RowUpdates {
 
   /**
    * Evaluates {@code request} on the row of {@code reader}. Throws {@code UNAVAILABLE} if a
-   * correction of the clocks could change the effect, which would then overwrite live cells.
+   * correction of the clocks could change the effect, which would then overwrite live cells or
+   * revive expired ones.
    */
   static Effect evaluate(
       UpdateRequest request, UpdateReader reader, LongSupplier assignTimestampMicros) {
@@ -67,11 +69,11 @@ final class RowUpdates {
                         UnsafeByteOperations.unsafeWrap(
                             cell.getArray(), cell.getValueOffset(), cell.getValueLength()));
     boolean isMatched = hasCell(reader.readVisibleCells(selection), isMatch);
-    if (!isMatched
-        && !check.getMutationsIfFalse().isEmpty()
-        && reader.hasCellAfterCorrection(selection, isMatch)) {
+    if (!isMatched && reader.hasCellAfterCorrection(selection, isMatch)) {
       throw reader.createHiddenCellError("the condition depends on");
     }
+    reader.checkEffectAtLaterTime(
+        selection, cells -> hasCell(cells, isMatch) == isMatched, "the condition depends on");
     byte[] chosen =
         (isMatched ? check.getMutationsIfTrue() : check.getMutationsIfFalse()).toByteArray();
     return new Effect(chosen, new byte[] {(byte) (isMatched ? 1 : 0)});
@@ -87,8 +89,8 @@ final class RowUpdates {
     rules.forEach(
         rule -> selection.addColumns(selectColumn(rule.getFamilyId(), rule.getQualifier())));
     var newestCells = new TreeMap<ColumnSelector, Cell>(COLUMN_ORDER);
-    for (MutationCursor cells = openCells(reader.readVisibleCells(selection.build()));
-        cells.advance(); ) {
+    byte[] visibleCells = reader.readVisibleCells(selection.build());
+    for (MutationCursor cells = openCells(visibleCells); cells.advance(); ) {
       newestCells.put(
           selectColumn(cells.getFamilyId(), ByteString.copyFrom(cells.copyQualifier())),
           new Cell(
@@ -104,6 +106,10 @@ final class RowUpdates {
         && reader.hasCellAfterCorrection(selection.build(), isHiddenByStep)) {
       throw reader.createHiddenCellError("the increment or append would overwrite");
     }
+    reader.checkEffectAtLaterTime(
+        selection.build(),
+        cells -> Arrays.equals(cells, visibleCells),
+        "the increment or append would continue");
     long timestampMicros = assignTimestampMicros.getAsLong();
     for (ModifyRule rule : rules) {
       newestCells.compute(

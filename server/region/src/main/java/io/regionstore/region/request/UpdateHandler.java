@@ -176,7 +176,7 @@ public final class UpdateHandler {
     RowUpdates.Effect effect =
         RowUpdates.evaluate(
             request,
-            new UpdateReader(region.getStore(), request.getKey(), schema, times, context),
+            new UpdateReader(region, request.getKey(), schema, times, context),
             () -> host.timestamps().assignTimestampMicros(schema));
     int entryBytes = key.length + effect.result().length + effect.mutations().length + 32;
     applier.admitEntry(entryBytes, context);

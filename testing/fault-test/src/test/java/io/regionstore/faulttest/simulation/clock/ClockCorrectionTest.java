@@ -13,11 +13,12 @@ import io.regionstore.client.TableDefinition;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.Node.Role;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every clock is wrong for a while, and is then corrected. */
@@ -41,7 +42,7 @@ class ClockCorrectionTest extends ClockScenario {
   }
 
   @Test
-  void erasesExpiredCellsOnlyAfterStepDelay() {
+  void erasesExpiredCellsOnlyAfterConfirmation() {
     script.put("row", "value");
     script.await(script.admin.flushTable(TABLE));
 
@@ -49,14 +50,135 @@ class ClockCorrectionTest extends ClockScenario {
     script.simulation.runFor(Duration.ofMinutes(6));
 
     restartCluster(CLOCK_ERROR);
-    script.simulation.runFor(STEP_DELAY.minusMinutes(1));
-    restartCluster(CLOCK_ERROR);
+    script.simulation.runFor(STEP_DELAY.multipliedBy(2));
     compactTable();
     assertThat(script.findRegion("row").fileCount()).isPositive();
-    script.simulation.runFor(Duration.ofMinutes(1));
+    assertThat(script.await(script.admin.getClockStatus()).remainingDelay()).isZero();
+    confirmClock();
+    script.simulation.runFor(Duration.ofSeconds(1));
     compactTable();
 
     assertThat(script.findRegion("row").fileCount()).isZero();
+  }
+
+  @Test
+  void confirmsSmallStepOnlyAfterStepDelay() {
+    restartCluster(Duration.ofHours(23));
+    script.simulation.runFor(STEP_DELAY.minusMinutes(1));
+    restartCluster(Duration.ofHours(23));
+    assertThat(script.await(script.admin.getClockStatus()).isConfirmed()).isFalse();
+
+    script.simulation.runFor(STEP_DELAY);
+
+    assertThat(script.await(script.admin.getClockStatus()).isConfirmed()).isTrue();
+  }
+
+  @Test
+  void confirmsNoTimeOtherThanStatedOne() {
+    restartCluster(Duration.ZERO);
+    Instant shownTime = script.await(script.admin.getClockStatus()).clusterTime();
+
+    setClockOffsets(CLOCK_ERROR);
+    script.assertRejected(script.admin.confirmClock(shownTime), "differs from the stated time");
+    assertRelaxationIsRefused();
+
+    stepClocks(Duration.ZERO);
+    shownTime = script.await(script.admin.getClockStatus()).clusterTime();
+    assertThat(script.await(script.admin.confirmClock(shownTime)).isConfirmed()).isTrue();
+  }
+
+  @Test
+  void incrementOverwritesNoCounterWithFutureTimestamp() {
+    setRetention(Retention.keepFor(Duration.ofSeconds(1)));
+    putCounter(getWallClockMicros() + 130_000_000, "row");
+
+    stepClocks(Duration.ofSeconds(125));
+    assertRefused(incrementCounter("row"));
+    script.crashOwner("row");
+    assertRefused(incrementCounter("row"));
+    stepClocks(Duration.ZERO);
+
+    assertThat(script.await(incrementCounter("row"))).isEqualTo(8);
+  }
+
+  @Test
+  void incrementOverwritesNoCounterThatFollowsDowntimeWithError() {
+    setRetention(Retention.keepFor(Duration.ofMinutes(2)));
+    Duration downtime = Duration.ofHours(15);
+    restartCluster(downtime.plusMinutes(3));
+    script.simulation.runFor(Duration.ofSeconds(200));
+    putCounter(getWallClockMicros() - 180_000_000, "row");
+
+    assertRefused(incrementCounter("row"));
+    stepClocks(downtime);
+    confirmClock();
+
+    assertThat(script.await(incrementCounter("row"))).isEqualTo(8);
+  }
+
+  @Test
+  void updatesReviveNoExpiredCellAfterStepBack() {
+    putCounter(getWallClockMicros() - Duration.ofDays(100).plusMinutes(1).toNanos() / 1_000, "row");
+
+    stepClocks(Duration.ofHours(-1));
+    assertThat(script.get("row")).isPresent();
+    assertRefused(incrementCounter("row"));
+    assertRefused(
+        script.table.checkAndMutate(
+            Condition.columnIsAbsent(FAMILY, QUALIFIER),
+            RowMutation.create("row").setCell(FAMILY, "q", "value")));
+    stepClocks(Duration.ZERO);
+    confirmClock();
+
+    assertThat(script.await(incrementCounter("row"))).isEqualTo(1);
+  }
+
+  @Test
+  void deleteAfterBootBehindRevealsNoExpiredVersion() {
+    setRetention(
+        Retention.expireOnAll(Retention.keepVersions(1), Retention.keepFor(Duration.ofHours(2))));
+    script.put("row", "expired");
+    long newestMicros = assignTimestamp(script.table);
+
+    restartCluster(Duration.ofHours(1));
+    assertRefused(deleteVersion(newestMicros));
+    stepClocks(Duration.ofHours(16));
+    confirmClock();
+    script.await(deleteVersion(newestMicros));
+
+    assertThat(script.get("row")).isEmpty();
+  }
+
+  @Test
+  void restartsExpiredCountersWhileDowntimeAwaitsOperator() {
+    setRetention(SHORT_AGE_LIMIT);
+    restartCluster(Duration.ofMinutes(1));
+    script.simulation.runFor(STEP_DELAY.multipliedBy(2));
+    script.await(incrementCounter("row"));
+
+    script.simulation.runFor(Duration.ofSeconds(100));
+
+    assertThat(script.await(script.admin.getClockStatus()).isConfirmed()).isFalse();
+    assertThat(script.await(incrementCounter("row"))).isEqualTo(1);
+  }
+
+  @Test
+  void slewOfAllClocksErasesNoCell() {
+    script.put("row", "value");
+    setRetention(SHORT_AGE_LIMIT);
+
+    // The simulated clocks run at 20 times the true rate.
+    for (int second = 0; second < 100; second++) {
+      script
+          .cluster
+          .getNodes()
+          .forEach(node -> node.getBootClock().addSlew(Duration.ofMillis(950)));
+      script.simulation.runFor(Duration.ofSeconds(1));
+    }
+    compactTable();
+    stepClocks(Duration.ofSeconds(-95));
+
+    assertThat(script.get("row")).contains("value");
   }
 
   @Test
@@ -135,9 +257,10 @@ class ClockCorrectionTest extends ClockScenario {
     assertThat(script.await(incrementCounter("row"))).isEqualTo(1);
   }
 
+  /** A new owner cannot tell the assigned timestamps of its cells from explicit ones. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void restartedServerRestartsCounterThatFollowsDowntime(boolean hasFailover) {
+  void restartedServerRestartsOnlyItsOwnCountersUntilConfirmation(boolean hasFailover) {
     setRetention(Retention.keepFor(Duration.ofSeconds(5)));
     restartCluster(Duration.ofHours(8));
     script.await(incrementCounter("row"));
@@ -147,6 +270,11 @@ class ClockCorrectionTest extends ClockScenario {
 
     restartRegionServers();
 
+    script.await(incrementCounter("later"));
+    assertRefused(incrementCounter("row"));
+    script.simulation.runFor(Duration.ofSeconds(6));
+    assertThat(script.await(incrementCounter("later"))).isEqualTo(1);
+    confirmClock();
     assertThat(script.await(incrementCounter("row"))).isEqualTo(1);
   }
 
@@ -425,6 +553,7 @@ class ClockCorrectionTest extends ClockScenario {
 
     assertRefused(incrementCounter("counter"));
     stepClocks(Duration.ZERO);
+    confirmClock();
 
     assertThat(script.await(incrementCounter("counter"))).isEqualTo(8);
   }
@@ -498,49 +627,16 @@ class ClockCorrectionTest extends ClockScenario {
     assertThat(script.get("row")).isEmpty();
   }
 
-  @Test
-  void keepsPutWhenClocksFallBehindAgainAfterConfirmedCorrection() {
-    assertThat(putDuringRepeatedLongError(/* confirmsCorrection= */ true)).containsExactly("value");
-  }
-
-  /** The cluster observes the same as for a jump forward and its correction. */
-  @Test
-  @Tag("expected-failure")
-  void putExpiresEarlyWhenClocksFallBehindAgainAfterLongError() {
-    assertThat(putDuringRepeatedLongError(/* confirmsCorrection= */ false)).isEmpty();
-  }
-
-  /** The cluster observes the same as for a shorter downtime. */
-  @Test
-  @Tag("expected-failure")
-  void putExpiresEarlyWhenAllHostsBootBehindByLessThanDowntime() {
-    setRetention(SHORT_AGE_LIMIT);
-    restartCluster(Duration.ofSeconds(-55));
-
-    script.put("row", "value");
-    stepClocks(Duration.ZERO);
-
-    assertThat(script.scanValues(TABLE)).isEmpty();
-  }
-
-  /** The cluster observes the same as for a jump forward and its partial correction. */
-  @Test
-  @Tag("expected-failure")
-  void putExpiresEarlyWhenClocksFallBehindAfterUnconfirmedVirtualMachinePause() {
-    setRetention(SHORT_AGE_LIMIT);
-    stepClocks(Duration.ofHours(8));
-
-    stepClocks(Duration.ofHours(7));
-    script.put("row", "value");
-    stepClocks(Duration.ofHours(8));
-
-    assertThat(script.scanValues(TABLE)).isEmpty();
-  }
-
-  private List<String> putDuringRepeatedLongError(boolean confirmsCorrection) {
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void keepsPutWhenClocksFallBehindAgainAfterLongError(
+      boolean confirmsError, boolean confirmsCorrection) {
     setRetention(SHORT_AGE_LIMIT);
     stepClocks(CLOCK_ERROR.negated());
     script.simulation.runFor(STEP_DELAY);
+    if (confirmsError) {
+      confirmClock();
+    }
     stepClocks(Duration.ZERO);
     if (confirmsCorrection) {
       confirmClock();
@@ -549,7 +645,8 @@ class ClockCorrectionTest extends ClockScenario {
     stepClocks(CLOCK_ERROR.negated());
     script.put("row", "value");
     stepClocks(Duration.ZERO);
-    return script.scanValues(TABLE);
+
+    assertThat(script.scanValues(TABLE)).containsExactly("value");
   }
 
   private void restartRegionServers() {

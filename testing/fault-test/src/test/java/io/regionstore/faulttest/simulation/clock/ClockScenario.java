@@ -12,10 +12,13 @@ import io.regionstore.client.TableChange;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
+import io.regionstore.protocol.ChangeFile;
+import io.regionstore.protocol.RangeDeleteChange;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** The cluster and the steps of the tests in which every clock changes together. */
 abstract class ClockScenario {
@@ -120,15 +123,41 @@ abstract class ClockScenario {
   }
 
   void stepClocks(Duration offset) {
-    script.cluster.getNodes().forEach(node -> node.setClockOffset(offset));
+    setClockOffsets(offset);
     script.simulation.runFor(Duration.ofSeconds(10));
+  }
+
+  void setClockOffsets(Duration offset) {
+    script.cluster.getNodes().forEach(node -> node.setClockOffset(offset));
+  }
+
+  long getWallClockMicros() {
+    return script
+        .cluster
+        .getActiveMaster()
+        .getProcess()
+        .getContext()
+        .environment()
+        .getWallClockMicros();
+  }
+
+  List<Long> listChangeWriteTimes() {
+    return script.readMetadataRows().stream()
+        .map(row -> row.getRegion().getChangeHistory())
+        .flatMap(
+            history ->
+                Stream.concat(
+                    history.getFilesList().stream().map(ChangeFile::getWriteTimeMicros),
+                    history.getRangeDeletesList().stream()
+                        .map(RangeDeleteChange::getWriteTimeMicros)))
+        .toList();
   }
 
   /** Stops every process for {@code downtime}, which only the boot clocks and wall clocks count. */
   void restartProcesses(Duration downtime, Duration clockOffset) {
     for (Node node : script.cluster.getNodes()) {
       node.getProcess().kill();
-      node.getBootClock().addSuspend(downtime);
+      node.getBootClock().addRunningTime(downtime);
     }
     startCluster(clockOffset);
   }

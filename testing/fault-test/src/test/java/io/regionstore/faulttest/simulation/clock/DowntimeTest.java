@@ -44,6 +44,60 @@ class DowntimeTest extends ClockScenario {
   }
 
   @Test
+  void regionServersProveDowntime() {
+    createCounter();
+    script.cluster.getNodes().stream()
+        .filter(node -> node.getRole() != Role.REGION_SERVER)
+        .forEach(Node::losePower);
+
+    restartProcesses(DOWNTIME, DOWNTIME);
+
+    assertNothingIsRefused();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void suspendOrSlewProvesNoDowntime(boolean isSuspend) {
+    createCounter();
+    for (Node node : script.cluster.getNodes()) {
+      node.getProcess().kill();
+      if (isSuspend) {
+        node.getBootClock().addSuspend(DOWNTIME);
+      } else {
+        node.getBootClock().addRunningTime(DOWNTIME);
+        node.getBootClock().addSlew(DOWNTIME.minusHours(1));
+      }
+    }
+
+    startCluster(DOWNTIME);
+
+    compactTable();
+    assertRefused(incrementCounter("counter"));
+    stepClocks(Duration.ofHours(1));
+    confirmClock();
+    assertThat(script.await(incrementCounter("counter"))).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneWrongBootClockMovesNoTimestamp(boolean isSuspend) {
+    Node survivor = script.cluster.getNodes(Role.FILE_SERVER).getFirst();
+    script.cluster.getNodes().stream()
+        .filter(node -> !node.equals(survivor))
+        .forEach(Node::losePower);
+    survivor.getProcess().kill();
+    if (isSuspend) {
+      survivor.getBootClock().addSuspend(CLOCK_ERROR);
+    } else {
+      survivor.getBootClock().addRunningTime(CLOCK_ERROR);
+    }
+
+    startCluster(Duration.ZERO);
+
+    assertThat(assignTimestamp(script.table)).isLessThanOrEqualTo(getWallClockMicros());
+  }
+
+  @Test
   void hostThatStartsAfterMajorityProvesDowntime() {
     createCounter();
     Node survivor = rebootAllHostsExceptActiveMaster(DOWNTIME);
@@ -81,10 +135,13 @@ class DowntimeTest extends ClockScenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void unprovedDowntimeRefusesOnlyDestructionUntilCommandOrDelay(boolean usesCommand) {
+  void unprovedDowntimeRefusesOnlyDestructionUntilCommand(boolean outlastsStepDelay) {
     createCounter();
     script.await(incrementCounter("deleted"));
     restartCluster(DOWNTIME);
+    if (outlastsStepDelay) {
+      script.simulation.runFor(STEP_DELAY);
+    }
 
     assertThat(script.get("counter")).isEmpty();
     script.put("row", "value");
@@ -97,18 +154,14 @@ class DowntimeTest extends ClockScenario {
     assertThat(clock.isConfirmed()).isFalse();
     assertThat(Duration.between(clock.erasureTime(), clock.clusterTime()))
         .isCloseTo(DOWNTIME, Duration.ofMinutes(2));
-    assertThat(clock.remainingDelay()).isPositive().isLessThan(STEP_DELAY);
+    assertThat(clock.remainingDelay()).isZero();
     assertThat(script.await(script.admin.checkCluster()).violations()).isEmpty();
     assertThat(script.await(script.admin.checkCluster()).warnings())
         .singleElement()
         .asString()
         .contains("regionstore clock confirm");
 
-    if (usesCommand) {
-      confirmClock();
-    } else {
-      script.simulation.runFor(STEP_DELAY);
-    }
+    confirmClock();
     killActiveMaster();
 
     assertNothingIsRefused();
@@ -191,6 +244,17 @@ class DowntimeTest extends ClockScenario {
   }
 
   @Test
+  void correctedErrorThatBeganInProvedDowntimeRefusesNothing() {
+    script.await(incrementCounter("counter"));
+    restartProcesses(Duration.ZERO, CLOCK_ERROR);
+
+    stepClocks(Duration.ZERO);
+
+    assertThat(getClockStatus().isConfirmed()).isTrue();
+    assertThat(script.await(incrementCounter("counter"))).isEqualTo(2);
+  }
+
+  @Test
   void secondBootBehindStoredTimeShortensNoRefusal() {
     setRetention(SHORT_AGE_LIMIT);
     restartCluster(Duration.ofHours(-3));
@@ -225,7 +289,7 @@ class DowntimeTest extends ClockScenario {
   private Node rebootAllHostsExceptActiveMaster(Duration downtime) {
     Node survivor = script.cluster.getActiveMaster();
     survivor.getProcess().kill();
-    survivor.getBootClock().addSuspend(downtime);
+    survivor.getBootClock().addRunningTime(downtime);
     List<Node> others =
         script.cluster.getNodes().stream().filter(node -> !node.equals(survivor)).toList();
     others.forEach(Node::losePower);

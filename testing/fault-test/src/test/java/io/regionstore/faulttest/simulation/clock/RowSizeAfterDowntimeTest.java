@@ -114,12 +114,23 @@ class RowSizeAfterDowntimeTest {
 
   @Test
   void keepsCellWithAssignedTimestampThatLaterJumpHides() {
-    restartWithStep();
+    setClockOffsets(STEP);
     script.put("row", LARGE_VALUE);
     setClockOffsets(STEP.multipliedBy(2));
 
     assertRejected(putOtherColumn());
     setClockOffsets(STEP);
+
+    assertThat(script.readVersions("row")).containsExactly(LARGE_VALUE);
+  }
+
+  @Test
+  void keepsCellVisibleThatFollowsDowntimeAndPrecedesJump() {
+    restartWithStep();
+    script.put("row", LARGE_VALUE);
+    setClockOffsets(STEP.multipliedBy(2));
+
+    script.assertRejected(putOtherColumn(), "storage.max-row-size");
 
     assertThat(script.readVersions("row")).containsExactly(LARGE_VALUE);
   }

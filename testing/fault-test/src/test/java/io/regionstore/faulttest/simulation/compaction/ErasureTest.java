@@ -132,7 +132,7 @@ class ErasureTest {
     script.cluster.getActiveMaster().getProcess().kill();
     for (Node node : script.cluster.getNodes()) {
       node.setClockOffset(Duration.ofDays(1));
-      node.getBootClock().addSuspend(Duration.ofDays(1));
+      node.getBootClock().addRunningTime(Duration.ofDays(1));
     }
     script.simulation.runFor(Duration.ofMinutes(1));
 

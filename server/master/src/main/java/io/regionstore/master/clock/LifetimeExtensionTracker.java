@@ -1,0 +1,112 @@
+package io.regionstore.master.clock;
+
+import io.regionstore.master.store.LifetimeExtensionState;
+import io.regionstore.master.store.LifetimeExtensionState.Entry;
+import io.regionstore.protocol.ClusterTimes;
+import io.regionstore.protocol.LifetimeExtension;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Keeps the correction of clocks that were behind from expiring what they have dated.
+ *
+ * <p>Even the latest time may be behind after an unmeasured downtime, or after it has fallen, and
+ * writes cannot wait for an operator then. So until the time is confirmed, every jump of cluster
+ * time is added to the lifetimes that have started since. These keep their ages across the jump.
+ */
+final class LifetimeExtensionTracker {
+  /** Bounds the metadata row and the heartbeats. The smallest extension is dropped first. */
+  private static final int MAX_ENTRY_COUNT = 32;
+
+  /** Covers the delay of the region servers' copies of the time. */
+  private static final long START_MARGIN_MICROS = 1_000_000;
+
+  private final List<Entry> entries;
+  private long errorStartMicros;
+  private long maxErrorMicros;
+
+  LifetimeExtensionTracker(LifetimeExtensionState stored) {
+    entries = new ArrayList<>(stored.getEntriesList());
+    errorStartMicros = stored.getErrorStartMicros();
+    maxErrorMicros = stored.getMaxErrorMicros();
+  }
+
+  List<LifetimeExtension> listExtensions() {
+    return entries.stream()
+        .map(LifetimeExtensionTracker::limitSize)
+        .filter(LifetimeExtensionTracker::isEffective)
+        .toList();
+  }
+
+  /** Records a downtime or suspend that ended at {@code times}, and may have been any longer. */
+  void recordDowntime(ClusterTimes times) {
+    recordPossibleError(times, Long.MAX_VALUE);
+  }
+
+  /** Records a change of cluster time during which no time is known to have passed. */
+  void recordJump(ClusterTimes before, ClusterTimes after) {
+    long sizeMicros = after.nowMicros() - before.nowMicros();
+    entries.replaceAll(entry -> entry.getMaxSizeMicros() == 0 ? entry : addSize(entry, sizeMicros));
+    if (maxErrorMicros > 0 && errorStartMicros <= before.latestMicros()) {
+      var extension =
+          LifetimeExtension.newBuilder()
+              .setStartMicros(errorStartMicros)
+              .setEndMicros(before.latestMicros())
+              .setSizeMicros(after.nowMicros() - before.latestMicros());
+      entries.add(
+          Entry.newBuilder().setExtension(extension).setMaxSizeMicros(maxErrorMicros).build());
+    }
+    if (entries.size() > MAX_ENTRY_COUNT) {
+      entries.remove(
+          Collections.min(
+              entries, Comparator.comparingLong(entry -> limitSize(entry).getSizeMicros())));
+    }
+    long fallMicros = ClusterTimes.filterForwardStep(before.latestMicros() - after.latestMicros());
+    if (fallMicros > 0) {
+      recordPossibleError(after, fallMicros);
+    }
+  }
+
+  /** Makes the extensions final, because the present time is correct. */
+  void confirmTime() {
+    List<LifetimeExtension> extensions = listExtensions();
+    entries.clear();
+    extensions.forEach(
+        extension -> entries.add(Entry.newBuilder().setExtension(extension).build()));
+    errorStartMicros = 0;
+    maxErrorMicros = 0;
+  }
+
+  LifetimeExtensionState toMessage() {
+    return LifetimeExtensionState.newBuilder()
+        .addAllEntries(entries)
+        .setErrorStartMicros(errorStartMicros)
+        .setMaxErrorMicros(maxErrorMicros)
+        .build();
+  }
+
+  private void recordPossibleError(ClusterTimes times, long errorMicros) {
+    long startMicros = times.trustedMicros() - START_MARGIN_MICROS;
+    errorStartMicros = maxErrorMicros == 0 ? startMicros : Math.min(errorStartMicros, startMicros);
+    maxErrorMicros += Math.min(errorMicros, Long.MAX_VALUE - maxErrorMicros);
+  }
+
+  private static Entry addSize(Entry entry, long sizeMicros) {
+    Entry.Builder result = entry.toBuilder();
+    result.getExtensionBuilder().setSizeMicros(entry.getExtension().getSizeMicros() + sizeMicros);
+    return result.build();
+  }
+
+  private static LifetimeExtension limitSize(Entry entry) {
+    LifetimeExtension extension = entry.getExtension();
+    return entry.getMaxSizeMicros() == 0 || extension.getSizeMicros() <= entry.getMaxSizeMicros()
+        ? extension
+        : extension.toBuilder().setSizeMicros(entry.getMaxSizeMicros()).build();
+  }
+
+  private static boolean isEffective(LifetimeExtension extension) {
+    return ClusterTimes.filterForwardStep(extension.getSizeMicros()) > 0;
+  }
+}

@@ -1,0 +1,103 @@
+package io.regionstore.master.clock;
+
+import io.regionstore.master.store.ClockState;
+import io.regionstore.protocol.ClusterTimes;
+import io.regionstore.protocol.LifetimeExtension;
+import java.util.List;
+
+/** Applies each step of cluster time to the times that may be correct, and to the lifetimes. */
+final class UnconfirmedSteps {
+  private final PreviousClockOffsets offsets;
+  private final LifetimeExtensionTracker extensions;
+
+  UnconfirmedSteps(ClockState stored, long stepDelayMicros) {
+    offsets = new PreviousClockOffsets(stored.getOffsets(), stepDelayMicros);
+    extensions = new LifetimeExtensionTracker(stored.getLifetimeExtensions());
+  }
+
+  PreviousClockOffsets getOffsets() {
+    return offsets;
+  }
+
+  List<LifetimeExtension> listExtensions() {
+    return extensions.listExtensions();
+  }
+
+  /**
+   * Records a step to {@code nowMicros} in which the monotonic clocks have not advanced.
+   *
+   * @param measuredSuspendMicros one boot clock can be wrong, so it explains at most the step
+   */
+  void recordStep(long stepMicros, long measuredSuspendMicros, long nowMicros) {
+    long suspendMicros =
+        ClusterTimes.filterForwardStep(Math.min(stepMicros, measuredSuspendMicros));
+    if (suspendMicros != 0 && !ClusterTimes.isStep(stepMicros - suspendMicros)) {
+      suspendMicros = stepMicros;
+    }
+    long jumpMicros = stepMicros - suspendMicros;
+    if (suspendMicros != 0) {
+      offsets.recordSuspend(suspendMicros, nowMicros);
+    }
+    ClusterTimes before = offsets.computeTimes(nowMicros - jumpMicros);
+    if (jumpMicros != 0) {
+      offsets.recordJump(jumpMicros, nowMicros);
+    }
+    extendLifetimes(before, nowMicros, /* followsDowntime= */ suspendMicros != 0);
+  }
+
+  /** Records the step to {@code nowMicros} over a downtime that no boot clock has measured. */
+  void recordUnmeasuredDowntime(long stepMicros, long nowMicros) {
+    ClusterTimes before = offsets.computeTimes(nowMicros - stepMicros);
+    offsets.recordDowntime(stepMicros, nowMicros);
+    extendLifetimes(
+        stepMicros < 0 ? before : offsets.computeTimes(nowMicros),
+        nowMicros,
+        /* followsDowntime= */ true);
+  }
+
+  /**
+   * Records the part of a downtime that differs from the hosts' running time.
+   *
+   * @param changeMicros the whole downtime by the wall clocks
+   * @param suspendMicros how long the hosts were suspended meanwhile
+   */
+  void recordMeasuredDowntime(
+      long stepMicros, long changeMicros, long suspendMicros, long nowMicros) {
+    // No boot clock counts a pause of the virtual machines, so clocks that start behind every
+    // stored time assign no timestamp even with a proof.
+    if (stepMicros < 0 && offsets.endsBeforeErasureTime(changeMicros)) {
+      recordUnmeasuredDowntime(stepMicros, nowMicros);
+    } else {
+      recordStep(stepMicros, suspendMicros, nowMicros);
+    }
+  }
+
+  void confirmAgedSteps(long toleranceMicros) {
+    offsets.confirmAgedSteps(toleranceMicros);
+    if (offsets.isEmpty()) {
+      extensions.confirmTime();
+    }
+  }
+
+  void confirmSteps() {
+    offsets.confirmSteps();
+    extensions.confirmTime();
+  }
+
+  ClockState.Builder toBuilder() {
+    return ClockState.newBuilder()
+        .setOffsets(offsets.toMessage())
+        .setLifetimeExtensions(extensions.toMessage());
+  }
+
+  /** {@code before} are the times just before the part of the step that is a jump. */
+  private void extendLifetimes(ClusterTimes before, long nowMicros, boolean followsDowntime) {
+    ClusterTimes after = offsets.computeTimes(nowMicros);
+    if (ClusterTimes.isStep(nowMicros - before.nowMicros())) {
+      extensions.recordJump(before, after);
+    }
+    if (followsDowntime) {
+      extensions.recordDowntime(after);
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package io.regionstore.faulttest.simulation.clock;
+
+import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
+import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.client.Retention;
+import io.regionstore.client.Scan;
+import io.regionstore.client.TableChange;
+import io.regionstore.faulttest.simulation.Node;
+import io.regionstore.faulttest.simulation.Node.Role;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Every clock is correct, and cluster time lacks a suspend or a downtime until a majority votes.
+ */
+class LaggingTimeTest extends ClockScenario {
+  private static final Duration ABSENCE = Duration.ofHours(8);
+  private static final Retention AGE_LIMIT = Retention.keepFor(Duration.ofHours(1));
+
+  enum Lag {
+    SUSPEND,
+    SUSPEND_WITHOUT_MASTER,
+    SUSPEND_WITHOUT_MAJORITY,
+    POWER_LOSS_WITHOUT_MAJORITY
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void acknowledgedPutIsReadable(Lag lag) {
+    setRetention(AGE_LIMIT);
+    script.put("row", "expired");
+    startLag(lag);
+
+    CompletableFuture<Void> put = script.table.put("row", FAMILY, "q", "value");
+    endLag();
+
+    script.await(put);
+    assertThat(script.readVersions("row")).containsExactly("value");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void readsReturnNoExpiredCell(Lag lag) {
+    setRetention(AGE_LIMIT);
+    script.put("row", "expired");
+    startLag(lag);
+
+    var get = script.table.get("row");
+    var count = script.table.countRows(Scan.ALL);
+    endLag();
+
+    assertThat(script.await(get)).isEmpty();
+    assertThat(script.await(count)).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void incrementRevivesNoExpiredCounter(Lag lag) {
+    // The lag is too small for this limit to refuse the timestamp.
+    Duration maxAge = ABSENCE.multipliedBy(200);
+    setRetention(Retention.keepFor(maxAge));
+    putCounter(assignTimestamp(script.table) - maxAge.minusHours(1).toNanos() / 1_000, "counter");
+    startLag(lag);
+
+    CompletableFuture<Long> increment = incrementCounter("counter");
+    endLag();
+
+    assertThat(script.await(increment.exceptionally(_ -> 1L))).isEqualTo(1);
+    assertThat(script.await(incrementCounter("counter"))).isBetween(1L, 2L);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void versionDeleteRevealsNoExpiredVersion(Lag lag) {
+    setRetention(Retention.expireOnAll(Retention.keepVersions(1), AGE_LIMIT));
+    script.put("row", "expired");
+    long newestMicros = assignTimestamp(script.table);
+    startLag(lag);
+
+    var _ = deleteVersion(newestMicros);
+    endLag();
+
+    script.await(deleteVersion(newestMicros));
+    assertThat(script.get("row")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void relaxationKeepsNoExpiredCell(Lag lag) {
+    setRetention(AGE_LIMIT);
+    script.put("row", "expired");
+    startLag(lag);
+
+    var _ =
+        script.admin.alterTable(
+            TABLE, List.of(new TableChange.SetRetention(FAMILY, Retention.KEEP_ALL)));
+    endLag();
+
+    assertThat(script.get("row")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SUSPEND_WITHOUT_MAJORITY", "POWER_LOSS_WITHOUT_MAJORITY"})
+  void keepsChangesForTheirRetention(Lag lag) {
+    setRetention(Retention.KEEP_ALL);
+    script.await(
+        script.admin.alterTable(
+            TABLE, List.of(new TableChange.SetChangeRetention(Duration.ofHours(1)))));
+    startLag(lag);
+
+    script.put("row", "value");
+    script.await(script.admin.flushTable(TABLE));
+    script.await(script.table.deletePrefix(QUALIFIER));
+    endLag();
+
+    assertThat(listChangeWriteTimes()).hasSize(2).allMatch(time -> time <= getWallClockMicros());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SUSPEND_WITHOUT_MAJORITY", "POWER_LOSS_WITHOUT_MAJORITY"})
+  void servesLiveCellsAndWarnsWithoutMajority(Lag lag) {
+    script.put("row", "value");
+    startLag(lag);
+    script.simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(script.get("row")).contains("value");
+    assertThat(script.scanValues(TABLE)).containsExactly("value");
+    assertThat(script.await(script.admin.getClockStatus()).isConfirmed()).isFalse();
+    assertThat(script.await(script.admin.checkCluster()).warnings())
+        .anyMatch(warning -> warning.contains("cluster time may be behind"));
+  }
+
+  @Test
+  void jumpOfOwnersClockChangesNoResult() {
+    script.await(incrementCounter("row"));
+
+    script.findOwner("row").setClockOffset(CLOCK_ERROR);
+
+    assertThat(script.await(incrementCounter("row"))).isEqualTo(2);
+    assertThat(script.await(script.admin.getClockStatus()).isConfirmed()).isTrue();
+  }
+
+  private void startLag(Lag lag) {
+    switch (lag) {
+      case SUSPEND -> setClockOffsets(ABSENCE);
+      case SUSPEND_WITHOUT_MASTER -> {
+        script.cluster.getNodes(Role.MASTER).forEach(node -> node.getProcess().kill());
+        setClockOffsets(ABSENCE);
+      }
+      case SUSPEND_WITHOUT_MAJORITY -> {
+        stopMajority();
+        setClockOffsets(ABSENCE);
+      }
+      case POWER_LOSS_WITHOUT_MAJORITY -> {
+        List<Node> runningNodes = stopMajority();
+        script.cluster.getNodes().forEach(Node::losePower);
+        setClockOffsets(ABSENCE);
+        runningNodes.forEach(Node::start);
+        script.simulation.runFor(Duration.ofSeconds(20));
+      }
+    }
+  }
+
+  /** Adds as many hosts as the cluster has and stops them. Returns the other nodes. */
+  private List<Node> stopMajority() {
+    List<Node> runningNodes = List.copyOf(script.cluster.getNodes());
+    runningNodes.forEach(_ -> script.cluster.addNode(Role.REGION_SERVER));
+    script.simulation.runFor(Duration.ofSeconds(5));
+    script.cluster.getNodes().stream()
+        .filter(node -> !runningNodes.contains(node))
+        .forEach(node -> node.getProcess().kill());
+    script.simulation.runFor(Duration.ofSeconds(10));
+    return runningNodes;
+  }
+
+  private void endLag() {
+    script.simulation.runFor(Duration.ofSeconds(3));
+    startCluster(ABSENCE);
+    confirmClock();
+    script.simulation.runFor(Duration.ofSeconds(5));
+  }
+}
