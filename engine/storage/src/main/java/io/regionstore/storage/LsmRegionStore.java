@@ -135,12 +135,16 @@ final class LsmRegionStore implements RegionStore {
   }
 
   @Override
-  public long computeMaxTimestampMicros() {
+  public long computeMaxExplicitTimestampMicros() {
     return LongStream.concat(
-            sources.memtables().stream().mapToLong(ArenaMemtable::getMaxTimestampMicros),
+            sources.memtables().stream().mapToLong(ArenaMemtable::getMaxExplicitTimestampMicros),
             listFiles().stream()
-                .flatMap(file -> file.getFamilyTimeRangesList().stream())
-                .mapToLong(FamilyTimeRange::getMaxTimestampMicros))
+                .flatMapToLong(
+                    file ->
+                        file.hasMaxExplicitTimestampMicros()
+                            ? LongStream.of(file.getMaxExplicitTimestampMicros())
+                            : file.getFamilyTimeRangesList().stream()
+                                .mapToLong(FamilyTimeRange::getMaxTimestampMicros)))
         .reduce(0, Math::max);
   }
 

@@ -57,10 +57,12 @@ public interface RegionStore {
   /** Returns the size of what is stored of a row, with its overwritten and expired cells. */
   long measureStoredRowBytes(byte[] key, ReadContext context);
 
-  /** Returns an upper bound on the timestamps of the stored cells. It does no I/O. */
-  long computeMaxTimestampMicros();
+  /**
+   * Returns an upper bound on the stored timestamps that a client may have chosen. It does no I/O.
+   */
+  long computeMaxExplicitTimestampMicros();
 
-  /** Returns a lower bound on these timestamps, or {@code Long.MAX_VALUE}. It does no I/O. */
+  /** Returns a lower bound on all stored timestamps, or {@code Long.MAX_VALUE}. It does no I/O. */
   long computeMinTimestampMicros();
 
   /**

@@ -75,7 +75,7 @@ public final class ArenaMemtable implements Memtable {
   private long sharedBytes;
   private long maxChainBytes;
   private long minTimestampMicros = Long.MAX_VALUE;
-  private long maxTimestampMicros;
+  private long maxExplicitTimestampMicros;
   private int minRetentionVersion = Integer.MAX_VALUE;
 
   // Scratch state of the thread that fills the memtable.
@@ -118,7 +118,8 @@ public final class ArenaMemtable implements Memtable {
       }
       minRetentionVersion =
           Math.min(minRetentionVersion, RetentionVersions.getEarliest(entryValue));
-      updateTimestampBounds(entryValue);
+      // The result of a condition has one byte.
+      updateTimestampBounds(entryValue, /* mayBeExplicit= */ entry.getResultLength() <= 1);
       addDelta(entryKey, canonicalizer.canonicalize(entryValue), lsn, schema);
       if (isChange) {
         changes.addChange(entry, storeChangeMutations(entryValue));
@@ -167,9 +168,12 @@ public final class ArenaMemtable implements Memtable {
     return maxChainBytes + MAX_UNMERGED_COUNT * MAX_UNMEASURED_BYTES;
   }
 
-  /** Returns the highest timestamp of the cells that were ever added, or 0. */
-  public long getMaxTimestampMicros() {
-    return maxTimestampMicros;
+  /**
+   * Returns the highest timestamp of the cells that were ever added, or 0. It omits increments and
+   * appends, whose timestamps are assigned or those of stored cells.
+   */
+  public long getMaxExplicitTimestampMicros() {
+    return maxExplicitTimestampMicros;
   }
 
   /** Returns the lowest timestamp of the cells that were ever added, or {@code Long.MAX_VALUE}. */
@@ -245,12 +249,15 @@ public final class ArenaMemtable implements Memtable {
     return lastCreatedRecord + HEADER_BYTES;
   }
 
-  private void updateTimestampBounds(Slice mutations) {
+  private void updateTimestampBounds(Slice mutations, boolean mayBeExplicit) {
     entryMutation.reset(mutations.getArray(), mutations.getOffset(), mutations.getLength());
     while (entryMutation.advance()) {
       if (entryMutation.getType() == MutationType.SET_CELL) {
         minTimestampMicros = Math.min(minTimestampMicros, entryMutation.getTimestampMicros());
-        maxTimestampMicros = Math.max(maxTimestampMicros, entryMutation.getTimestampMicros());
+        if (mayBeExplicit) {
+          maxExplicitTimestampMicros =
+              Math.max(maxExplicitTimestampMicros, entryMutation.getTimestampMicros());
+        }
       }
     }
   }

@@ -8,6 +8,7 @@ import io.regionstore.master.store.ClockSteps;
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.RetiredRules;
 import io.regionstore.protocol.TableSchema;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,6 +41,20 @@ class ClockMigrationTest {
                 STORED_MICROS,
                 /* reportedLagMicros= */ 0,
                 /* maxLagMicros= */ 0));
+  }
+
+  /** The rule changed at the true time 100, and the clocks are behind at the upgrade. */
+  @Test
+  @Tag("expected-failure")
+  void makesWrongTimeFinalIfClocksAreBehind() {
+    TableSchema.Builder schema = TableSchema.newBuilder();
+    schema.addRetiredRulesBuilder().setRetiredAtMicros(100).setMinRetiredAtMicros(40);
+
+    TableSchema result =
+        ClockMigration.finalizeRuleChanges(
+            schema.build(), /* jumpMicros= */ 0, /* maxTimeMicros= */ 99);
+
+    assertThat(result.getRetiredRules(0).getRetiredAtMicros()).isEqualTo(40);
   }
 
   @ParameterizedTest(name = "{0}")

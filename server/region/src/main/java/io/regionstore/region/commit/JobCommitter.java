@@ -9,10 +9,12 @@ import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.FileReferences;
 import io.regionstore.protocol.JobOutput;
 import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.TableSchema;
 import io.regionstore.region.core.HostContext;
 import io.regionstore.region.core.Region;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
+import io.regionstore.storage.row.Retention;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -131,7 +133,25 @@ public final class JobCommitter {
                 heir.result.createRecord(
                     heir.region.getRecord(),
                     new JobOutput(
-                        files, output.discardedOperationTimeNanos(), annotateChangeFiles(heir))));
+                        annotateFiles(files, heir.region),
+                        output.discardedOperationTimeNanos(),
+                        annotateChangeFiles(heir))));
+  }
+
+  /** Lets a later owner tell which timestamps contain the unconfirmed steps of cluster time. */
+  private List<FileReference> annotateFiles(List<FileReference> files, Region region) {
+    TableSchema schema = host.cluster().findSchema(region.getTableId());
+    if (schema == null
+        || schema.hasReplicaSource()
+        || !region.isServing()
+        || !Retention.hasAgeLimit(schema)
+        || !host.cluster().getClusterTimes().mayHideCells()) {
+      return files;
+    }
+    long maxMicros = region.getMaxExplicitTimestampMicros();
+    return files.stream()
+        .map(file -> file.toBuilder().setMaxExplicitTimestampMicros(maxMicros).build())
+        .toList();
   }
 
   private List<ChangeFile> annotateChangeFiles(Heir heir) {

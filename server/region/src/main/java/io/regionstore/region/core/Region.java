@@ -224,7 +224,7 @@ public final class Region {
   /** Returns a bound on the timestamps that this host has not assigned. */
   public long getMaxExplicitTimestampMicros() {
     if (maxExplicitTimestampMicros < 0) {
-      maxExplicitTimestampMicros = getStore().computeMaxTimestampMicros();
+      maxExplicitTimestampMicros = getStore().computeMaxExplicitTimestampMicros();
     }
     return maxExplicitTimestampMicros;
   }

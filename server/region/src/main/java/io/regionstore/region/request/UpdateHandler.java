@@ -7,6 +7,7 @@ import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Rejection;
+import io.regionstore.protocol.Replicas;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.SlowRequest;
 import io.regionstore.protocol.TableSchema;
@@ -142,6 +143,8 @@ public final class UpdateHandler {
         }
         ClusterTimes times =
             Objects.requireNonNullElseGet(lock.getReadTimes(), host.cluster()::getClusterTimes);
+        // A replica's writes do not raise the region's bound on explicit timestamps.
+        Replicas.checkWritable(routes.getSchema());
         result = applyUpdate(request, key, region, routes.getSchema(), times, context);
       } else if (result.length == 0) {
         // The operation has been applied, and a compaction has erased its result.

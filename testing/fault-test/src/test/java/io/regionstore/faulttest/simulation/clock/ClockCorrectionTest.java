@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -71,6 +72,19 @@ class ClockCorrectionTest extends ClockScenario {
     script.simulation.runFor(STEP_DELAY);
 
     assertThat(script.await(script.admin.getClockStatus()).isConfirmed()).isTrue();
+  }
+
+  /** No earlier time exists from which the error would be a step. */
+  @Test
+  @Tag("expected-failure")
+  void errorSinceFirstStartErasesCellWithCorrectTimestamp() {
+    // The clocks of the new cluster are ahead by CLOCK_ERROR.
+    putCounter(getWallClockMicros() - CLOCK_ERROR.toNanos() / 1_000, "row");
+    compactTable();
+
+    stepClocks(CLOCK_ERROR.negated());
+
+    assertThat(script.get("row")).isEmpty();
   }
 
   @Test
@@ -257,10 +271,9 @@ class ClockCorrectionTest extends ClockScenario {
     assertThat(script.await(incrementCounter("row"))).isEqualTo(1);
   }
 
-  /** A new owner cannot tell the assigned timestamps of its cells from explicit ones. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void restartedServerRestartsOnlyItsOwnCountersUntilConfirmation(boolean hasFailover) {
+  void restartedServerRestartsCounterThatFollowsDowntime(boolean hasFailover) {
     setRetention(Retention.keepFor(Duration.ofSeconds(5)));
     restartCluster(Duration.ofHours(8));
     script.await(incrementCounter("row"));
@@ -270,12 +283,29 @@ class ClockCorrectionTest extends ClockScenario {
 
     restartRegionServers();
 
-    script.await(incrementCounter("later"));
-    assertRefused(incrementCounter("row"));
-    script.simulation.runFor(Duration.ofSeconds(6));
-    assertThat(script.await(incrementCounter("later"))).isEqualTo(1);
-    confirmClock();
     assertThat(script.await(incrementCounter("row"))).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartedServerProtectsOnlyExplicitTimestampsInFiles(boolean isExplicit) {
+    setRetention(Retention.keepFor(Duration.ofSeconds(5)));
+    restartCluster(Duration.ofHours(8));
+    if (isExplicit) {
+      putCounter(getWallClockMicros(), "row");
+    } else {
+      script.await(incrementCounter("row"));
+    }
+    script.await(script.admin.flushTable(TABLE));
+    compactTable();
+
+    restartRegionServers();
+
+    if (isExplicit) {
+      assertRefused(incrementCounter("row"));
+    } else {
+      assertThat(script.await(incrementCounter("row"))).isEqualTo(1);
+    }
   }
 
   @ParameterizedTest

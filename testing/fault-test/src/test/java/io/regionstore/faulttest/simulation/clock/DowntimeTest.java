@@ -13,6 +13,7 @@ import io.regionstore.faulttest.simulation.Node.Role;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -165,6 +166,18 @@ class DowntimeTest extends ClockScenario {
     killActiveMaster();
 
     assertNothingIsRefused();
+  }
+
+  /** The cluster observes the same as for clocks that boot ahead, when the counter is live. */
+  @Test
+  @Tag("expected-failure")
+  void expiredCounterWaitsForOperatorAfterRebootOfAllHosts() {
+    createCounter();
+    restartCluster(DOWNTIME);
+
+    script.simulation.runFor(STEP_DELAY);
+
+    assertRefused(incrementCounter("counter"));
   }
 
   @Test

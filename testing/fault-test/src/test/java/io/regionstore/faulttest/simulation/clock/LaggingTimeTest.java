@@ -4,6 +4,7 @@ import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.client.ChangeToken;
 import io.regionstore.client.Retention;
 import io.regionstore.client.Scan;
 import io.regionstore.client.TableChange;
@@ -12,6 +13,7 @@ import io.regionstore.faulttest.simulation.Node.Role;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -134,6 +136,25 @@ class LaggingTimeTest extends ClockScenario {
     assertThat(script.await(script.admin.getClockStatus()).isConfirmed()).isFalse();
     assertThat(script.await(script.admin.checkCluster()).warnings())
         .anyMatch(warning -> warning.contains("cluster time may be behind"));
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void changePositionIsBehindWithoutMajority() {
+    setRetention(Retention.KEEP_ALL);
+    script.await(
+        script.admin.alterTable(
+            TABLE, List.of(new TableChange.SetChangeRetention(Duration.ofHours(1)))));
+    ChangeToken token = script.await(script.table.getLatestChangeToken(new byte[0], new byte[0]));
+    startLag(Lag.POWER_LOSS_WITHOUT_MAJORITY);
+    long startMicros = getWallClockMicros();
+
+    script.put("row", "value");
+    endLag();
+
+    assertThat(script.await(script.table.newChangeReader(token).readNextBatch()).changes())
+        .singleElement()
+        .matches(change -> change.position() < startMicros);
   }
 
   @Test
