@@ -22,6 +22,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -150,17 +151,36 @@ public abstract class BackupJob implements TaskObserver {
       Function<BackupStorage.Lock, CompletableFuture<Void>> action) {
     return io.useResource(
         () -> storage.acquireLock(spec.getJobId()),
-        lock -> {
-          CompletableFuture<Void> outcome =
-              io.runTask(this::deleteIncompleteObjects).thenCompose(unused -> action.apply(lock));
-          PeriodicTasks.repeatWithDelay(
-              context.loop(),
-              "renewing the lock of " + storage.describeLocation(),
-              () -> LOCK_RENEWAL_INTERVAL,
-              () -> !outcome.isDone() && !isCancelled(),
-              () -> io.runTask(lock::renewLease));
-          return outcome;
-        });
+        lock ->
+            renewLeaseDuring(
+                lock,
+                io.runTask(this::deleteIncompleteObjects)
+                    .thenCompose(unused -> action.apply(lock))));
+  }
+
+  /**
+   * Runs {@code action} under a lock of this job's own, which makes a pruning fail. It runs without
+   * one if the location is not writable.
+   */
+  final CompletableFuture<Void> useReaderLock(Supplier<CompletableFuture<Void>> action) {
+    // A wrong location fails before the lock is created in it.
+    return io.runQuery(this::selectManifests)
+        .thenCompose(
+            unused ->
+                io.useResource(
+                    () -> new ReaderLock(storage, spec.getJobId()),
+                    lock -> renewLeaseDuring(lock, action.get())));
+  }
+
+  private CompletableFuture<Void> renewLeaseDuring(
+      BackupStorage.Lock lock, CompletableFuture<Void> outcome) {
+    PeriodicTasks.repeatWithDelay(
+        context.loop(),
+        "renewing the lock of " + storage.describeLocation(),
+        () -> LOCK_RENEWAL_INTERVAL,
+        () -> !outcome.isDone() && !isCancelled(),
+        () -> io.runTask(lock::renewLease));
+    return outcome;
   }
 
   /**

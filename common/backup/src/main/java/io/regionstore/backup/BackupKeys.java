@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
  * files/CLUSTER_ID/FILE_ID-OFFSET-TAG.store     a copy of one store file
  * files/.../NAME.store.CRC32C-ETAG_HASH.sum     empty: the checksum record of that copy
  * lock
+ * reader-JOB_ID                                 the lock of a restore or a verification
  * </pre>
  *
  * <p>The TAG is the copy's CRC32C, in 8 digits, if the storage can rename. Otherwise it is a random
@@ -27,6 +28,7 @@ import java.util.regex.Pattern;
 final class BackupKeys {
   static final String MANIFEST_PREFIX = "manifest-";
   static final String FILE_PREFIX = "files/";
+  static final String READER_PREFIX = "reader-";
 
   private static final Pattern MANIFEST_KEY = Pattern.compile("manifest-([0-9]{6,9})");
   private static final Pattern FILE_KEY =
@@ -51,6 +53,14 @@ final class BackupKeys {
     return matcher.matches()
         ? OptionalInt.of(Integer.parseInt(matcher.group(1)))
         : OptionalInt.empty();
+  }
+
+  static String formatReaderKey(long jobId) {
+    return READER_PREFIX + HEX.toHexDigits(jobId);
+  }
+
+  static boolean isReaderKey(String key) {
+    return key.matches(READER_PREFIX + "[0-9a-f]{16}");
   }
 
   static String formatClusterPrefix(long clusterId) {

@@ -40,6 +40,8 @@ final class BackupPruning extends BackupVerification {
     int removedCount = Math.max(0, manifests.size() - spec.getKeepCount());
     return loadManifests(manifests.subList(removedCount, manifests.size()))
         .thenCompose(unused -> verifyNewestBackup(/* isReadRequired= */ removedCount > 0))
+        .thenCompose(
+            unused -> io.runTask(() -> ReaderLock.checkNoReaders(storage, spec.getJobId())))
         .thenCompose(unused -> planRemoval(removedCount))
         .thenCompose(unused -> deleteUnderLock(manifests.subList(0, removedCount), lock))
         .thenCompose(unused -> deleteUnusedObjects(/* isChecksumRecord= */ true, lock))

@@ -39,6 +39,10 @@ final class BackupRestore extends BackupJob {
 
   @Override
   CompletableFuture<Void> runSteps() {
+    return useReaderLock(this::restoreSelectedBackup);
+  }
+
+  private CompletableFuture<Void> restoreSelectedBackup() {
     return io.runQuery(
             () -> {
               List<BackupStorage.StoredObject> manifests = selectManifests();

@@ -16,6 +16,9 @@ public interface BackupStorage {
   /** The most keys in one call of {@link #deleteObjects}. */
   int MAX_DELETION_COUNT = 1_000;
 
+  /** The key of the lock that a job needs to add or remove backups. */
+  String WRITER_LOCK_KEY = "lock";
+
   /**
    * A complete object.
    *
@@ -38,7 +41,7 @@ public interface BackupStorage {
     void commitIfAbsent(Lock lock) throws IOException;
   }
 
-  /** The exclusive right to add or remove backups. */
+  /** The exclusive right to a key. */
   interface Lock extends Closeable {
     /**
      * Returns if no other job has held the lock since this one took it, or throws {@code FENCED}.
@@ -71,5 +74,14 @@ public interface BackupStorage {
   void deleteIncompleteObjects(String prefix, Predicate<String> keyFilter) throws IOException;
 
   /** Throws if another job holds the lock. An earlier attempt of the same job loses it. */
-  Lock acquireLock(long jobId) throws IOException;
+  Lock acquireLock(String key, long jobId) throws IOException;
+
+  default Lock acquireLock(long jobId) throws IOException {
+    return acquireLock(WRITER_LOCK_KEY, jobId);
+  }
+
+  /** Returns what the holder of the lock {@code key} does to a location, for messages. */
+  static String describeLockUse(String key) {
+    return key.equals(WRITER_LOCK_KEY) ? "writing to" : "reading from";
+  }
 }

@@ -35,6 +35,10 @@ class BackupVerification extends BackupJob {
 
   @Override
   CompletableFuture<Void> runSteps() {
+    return useReaderLock(this::verifySelectedBackups);
+  }
+
+  private CompletableFuture<Void> verifySelectedBackups() {
     return io.runQuery(this::selectManifests)
         .thenCompose(this::loadManifests)
         .thenCompose(unused -> verifyFiles(filesById, /* isReadRequired= */ true));

@@ -28,15 +28,17 @@ final class DirectoryLock implements BackupStorage.Lock {
   }
 
   /** Creates {@code directory} if necessary. Throws {@code UNAVAILABLE} if it is locked. */
-  static DirectoryLock lockDirectory(Path directory) throws IOException {
+  static DirectoryLock lockDirectory(Path directory, String key) throws IOException {
     checkArgument(
         Files.isDirectory(directory) || !Files.exists(directory),
         "'" + directory + "' is not a directory");
     DurableFiles.createDirectories(directory);
-    var lock = new DirectoryLock(directory.toRealPath().resolve("lock"));
+    var lock = new DirectoryLock(directory.toRealPath().resolve(key));
     if (!OPEN_PATHS.add(lock.path) || !lock.tryLockFile()) {
       throw new StoreException(
-          ErrorCode.UNAVAILABLE, "another backup is writing to directory '" + directory + "'");
+          ErrorCode.UNAVAILABLE,
+          "another backup is %s directory '%s'"
+              .formatted(BackupStorage.describeLockUse(key), directory));
     }
     return lock;
   }

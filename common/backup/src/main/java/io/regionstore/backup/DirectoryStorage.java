@@ -93,8 +93,8 @@ public record DirectoryStorage(Path root) implements BackupStorage {
   }
 
   @Override
-  public BackupStorage.Lock acquireLock(long jobId) throws IOException {
-    return DirectoryLock.lockDirectory(root);
+  public BackupStorage.Lock acquireLock(String key, long jobId) throws IOException {
+    return DirectoryLock.lockDirectory(root, key);
   }
 
   private void listFiles(String prefix, Consumer<StoredObject> consumer) throws IOException {

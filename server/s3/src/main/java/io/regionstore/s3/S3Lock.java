@@ -15,10 +15,10 @@ import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /**
- * A lease in the object {@code lock}, which excludes the jobs of all clusters. Every change is a
- * conditional write. The object is empty or absent while the lock is free, and otherwise holds
- * {@code JOB_ID HOLDER_ID RENEWAL_COUNT}. No decision compares the clocks of two machines: another
- * job takes the lock after it has seen no renewal for the lease timeout.
+ * A lease in an object, which excludes the jobs of all clusters. Every change is a conditional
+ * write. The object is empty or absent while the lock is free, and otherwise holds {@code JOB_ID
+ * HOLDER_ID RENEWAL_COUNT}. No decision compares the clocks of two machines: another job takes the
+ * lock after it has seen no renewal for the lease timeout.
  *
  * <p>A full store may accept only empty objects. The holder is then in the empty object's metadata.
  * Other jobs take such a lock without waiting, which fences its holder as usual.
@@ -26,7 +26,6 @@ import software.amazon.awssdk.utils.Md5Utils;
 final class S3Lock implements BackupStorage.Lock {
   static final Duration LEASE_TIMEOUT = Duration.ofSeconds(60);
 
-  private static final String KEY = "lock";
   private static final String HOLDER_METADATA_KEY = "holder";
   private static final int POLLS_PER_TIMEOUT = 60;
 
@@ -35,6 +34,7 @@ final class S3Lock implements BackupStorage.Lock {
       String content, @Nullable String entityTag, Map<String, String> metadata) {}
 
   private final S3Bucket bucket;
+  private final String key;
   private final String jobPrefix;
   private final String holderPrefix;
 
@@ -44,7 +44,8 @@ final class S3Lock implements BackupStorage.Lock {
   private long renewalCount;
   private boolean hasRenewed;
 
-  private S3Lock(S3Bucket bucket, long jobId) {
+  private S3Lock(S3Bucket bucket, String key, long jobId) {
+    this.key = key;
     this.bucket = bucket;
     jobPrefix = "%016x ".formatted(jobId);
     String holderId = UUID.randomUUID().toString();
@@ -53,9 +54,9 @@ final class S3Lock implements BackupStorage.Lock {
   }
 
   /** Blocks until the holder, if there is one, has released, renewed or lost its lease. */
-  static S3Lock acquireLock(S3Bucket bucket, long jobId, Duration leaseTimeout)
+  static S3Lock acquireLock(S3Bucket bucket, String key, long jobId, Duration leaseTimeout)
       throws InterruptedIOException {
-    var lock = new S3Lock(bucket, jobId);
+    var lock = new S3Lock(bucket, key, jobId);
     lock.takeVersion(lock.awaitReplaceableVersion(leaseTimeout));
     lock.renewLease();
     return lock;
@@ -107,8 +108,8 @@ final class S3Lock implements BackupStorage.Lock {
       if (!version.equals(firstVersion)) {
         throw new StoreException(
             ErrorCode.ALREADY_EXISTS,
-            "backup job %.16s of another cluster is writing to '%s'"
-                .formatted(version.content, bucket.location()));
+            "backup job %.16s of another cluster is %s '%s'"
+                .formatted(version.content, BackupStorage.describeLockUse(key), bucket.location()));
       }
       if (pollCount == POLLS_PER_TIMEOUT) {
         break;
@@ -128,11 +129,11 @@ final class S3Lock implements BackupStorage.Lock {
     return bucket
         .trySendRequest(
             "GetObject",
-            KEY,
+            key,
             S3Bucket::isMissingKey,
             client ->
                 client.getObjectAsBytes(
-                    request -> request.bucket(bucket.getName()).key(bucket.resolveKey(KEY))))
+                    request -> request.bucket(bucket.getName()).key(bucket.resolveKey(key))))
         .map(
             bytes ->
                 new Version(
@@ -147,7 +148,7 @@ final class S3Lock implements BackupStorage.Lock {
     PutObjectRequest request =
         PutObjectRequest.builder()
             .bucket(bucket.getName())
-            .key(bucket.resolveKey(KEY))
+            .key(bucket.resolveKey(key))
             .contentMD5(Md5Utils.md5AsBase64(bytes))
             .metadata(metadata)
             .ifMatch(expectedVersion.entityTag)
@@ -157,7 +158,7 @@ final class S3Lock implements BackupStorage.Lock {
         bucket
             .trySendRequest(
                 "PutObject",
-                KEY,
+                key,
                 S3Bucket::isFailedCondition,
                 client -> client.putObject(request, RequestBody.fromBytes(bytes)))
             .isPresent();
@@ -166,7 +167,7 @@ final class S3Lock implements BackupStorage.Lock {
       throw bucket.createError(
           ErrorCode.UNAVAILABLE,
           "PutObject",
-          KEY,
+          key,
           "the object has changed (HTTP status 412 or 409)");
     }
   }

@@ -122,7 +122,7 @@ record S3Storage(S3Bucket bucket, Duration leaseTimeout) implements BackupStorag
   }
 
   @Override
-  public BackupStorage.Lock acquireLock(long jobId) throws IOException {
-    return S3Lock.acquireLock(bucket, jobId, leaseTimeout);
+  public BackupStorage.Lock acquireLock(String key, long jobId) throws IOException {
+    return S3Lock.acquireLock(bucket, key, jobId, leaseTimeout);
   }
 }

@@ -11,8 +11,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
@@ -28,7 +30,7 @@ public final class SimulatedObjectStore implements StorageProvider, BackupStorag
   private static final class Location {
     final NavigableMap<String, Content> contentsByKey = new TreeMap<>();
     final Set<BackupStorage.ObjectWriter> incompleteUploads = new HashSet<>();
-    int lockGeneration;
+    final Map<String, Integer> lockGenerationsByKey = new HashMap<>();
   }
 
   private final List<String> readKeys = new ArrayList<>();
@@ -167,13 +169,18 @@ public final class SimulatedObjectStore implements StorageProvider, BackupStorag
 
   @Override
   public BackupStorage.Lock acquireLock(long jobId) {
+    return acquireLock(WRITER_LOCK_KEY, jobId);
+  }
+
+  @Override
+  public BackupStorage.Lock acquireLock(String key, long jobId) {
     sendRequest("LOCK", () -> {});
-    int generation = ++location.lockGeneration;
+    int generation = location.lockGenerationsByKey.merge(key, 1, Integer::sum);
     return new BackupStorage.Lock() {
       @Override
       public void renewLease() {
         sendRequest("LOCK", () -> {});
-        if (generation != location.lockGeneration) {
+        if (generation != location.lockGenerationsByKey.get(key)) {
           throw new StoreException(ErrorCode.FENCED, "another job has taken the lock");
         }
       }

@@ -78,6 +78,31 @@ class BackupTest extends BackupFixture {
   }
 
   @Test
+  void pruningFailsWhileRestoreReadsDirectory() throws IOException {
+    createBackup();
+    script.await(script.admin.compactTable(TABLE));
+    createBackup();
+    var restore =
+        runPartially(
+            options -> script.admin.restoreBackup(directory, RESTORED, options.withNumber(1)));
+
+    assertFailure(
+        script.admin.pruneBackups(directory, 1, BackupOptions.DEFAULT),
+        ErrorCode.UNAVAILABLE,
+        "reading from");
+
+    awaitSlowOperation(restore);
+    Path abandonedLock = Files.createFile(directory.resolve("reader-0000000000000001"));
+    assertThat(
+            script
+                .await(script.admin.pruneBackups(directory, 1, BackupOptions.DEFAULT))
+                .removedBackupCount())
+        .isEqualTo(1);
+    assertThat(abandonedLock).doesNotExist();
+    assertThat(directory).isDirectoryNotContaining("glob:**/reader-*");
+  }
+
+  @Test
   void restoreKeepsRangeDeletes() {
     script.put("d1", "deleted");
     script.put("d2", "deleted");
