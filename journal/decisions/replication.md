@@ -34,6 +34,23 @@ and then the next page of rows, so both are at one position. A repeated copy ove
 The replica adopts the source's family ids and retired rules, so logged mutations need no translation. A relaxed age limit is the exception: the replica may have erased cells before it learns of that, so it copies again.
 A compaction also [keeps retention versions apart](../measurements/streams-and-replicas-check.md) while earlier changes can still arrive.
 
+## What a replica may claim
+
+A position is no time: it stays ahead after a clock jump, and an idle one is seconds old. A page instead certifies that everything acknowledged before its request lies at or below its head. A segment keeps the oldest such certificate,
+and claims it once its cursor has passed that head, no copy is due, and the replica has adopted the page's schema. A source that is a replica adds what its own checkpoints claim.
+`complete_until` is the lowest position and time among the segments, so it serves both a planned switch and `changes --start-time`.
+
+The new fields need no feature level. A server of 0.4.0 keeps them unchanged, which only understates the progress, and it joins only segments that are both caught up.
+
+## Schema changes
+
+| option | why not |
+| --- | --- |
+| Adopt rules at once, and refuse a promotion until the rows have arrived | In the disaster for which the replica exists, the cells are already gone |
+| Adopt the whole schema after all earlier changes | Changes do not name their schema version, and later ones need the new families |
+| Let rows run ahead of the schema | A promoted table would have writes of a retention version that it does not know |
+| **Add families at once, and hold each segment at the next retention version** | Chosen. A drop waits for the slowest segment, and a relaxed age limit starts its copy at once |
+
 None of the rejected options was built.
 
 ## Catching up

@@ -57,9 +57,6 @@ public final class ReplicationMonitor {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Duration CHECKPOINT_TIMEOUT = Duration.ofSeconds(5);
 
-  /** Until this age, the lag of a status counts as unchanged. */
-  private static final Duration MAX_CURRENT_AGE = Duration.ofSeconds(3);
-
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(10);
 
   private record Observation(ReplicationStatus status, long timeNanos) {}
@@ -110,8 +107,21 @@ public final class ReplicationMonitor {
   }
 
   public CompletableFuture<ReplicationList> listReplications() {
-    return store.read(
-        () -> ReplicationList.newBuilder().addAllReplications(describeReplications()).build());
+    // The age of an observation counts as lag, so the owners are asked first.
+    var reportsByOwnerId = new HashMap<Long, CompletableFuture<ReplicaReports>>();
+    return Futures.awaitAll(
+            state.getTables().stream()
+                .map(TableRecord::getSchema)
+                .filter(TableSchema::hasReplicaSource)
+                .map(schema -> observeReplica(schema, reportsByOwnerId))
+                .toList())
+        .thenCompose(
+            _ ->
+                store.read(
+                    () ->
+                        ReplicationList.newBuilder()
+                            .addAllReplications(describeReplications())
+                            .build()));
   }
 
   /** Handles the report of a target's master. */
@@ -272,7 +282,7 @@ public final class ReplicationMonitor {
   private ReplicationStatus.Builder extrapolateLag(Observation observation) {
     ReplicationStatus.Builder status = observation.status.toBuilder();
     long ageNanos = term.getNowNanos() - observation.timeNanos;
-    return status.hasLagMicros() && ageNanos > MAX_CURRENT_AGE.toNanos()
+    return status.hasLagMicros()
         ? status.setLagMicros(status.getLagMicros() + TimeUnit.NANOSECONDS.toMicros(ageNanos))
         : status;
   }
@@ -311,6 +321,7 @@ public final class ReplicationMonitor {
 
   private CompletableFuture<Void> observeReplica(
       TableSchema schema, Map<Long, CompletableFuture<ReplicaReports>> reportsByOwnerId) {
+    long startNanos = term.getNowNanos();
     var reports = new ArrayList<CompletableFuture<ReplicaReport>>();
     groupByOwner(schema.getTableId())
         .forEach(
@@ -330,7 +341,7 @@ public final class ReplicationMonitor {
             results ->
                 ownReplicas.put(
                     schema.getReplicaSource().getReplicationId(),
-                    new Observation(summarizeReplica(schema, results), term.getNowNanos())));
+                    new Observation(summarizeReplica(schema, results), startNanos)));
   }
 
   /** If the report lacks regions, their checkpoints bound the lag. */

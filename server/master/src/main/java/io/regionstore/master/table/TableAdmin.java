@@ -193,11 +193,14 @@ public final class TableAdmin {
   private void addRestart(TableRecord table, MetadataEdit edit) {
     TableSchema current = table.getSchema();
     TableSchema.Builder next = current.toBuilder().setVersion(current.getVersion() + 1);
-    StreamHistories.addRestart(
-        next, store.getTerm().getContext().environment().getRandom().nextInt());
+    StreamHistories.addRestart(next, drawRestartId());
     edit.putRow(
         MetadataRows.of(
             table.toBuilder().setSchema(versions.randomizeVersion(current, next.build())).build()));
+  }
+
+  private int drawRestartId() {
+    return store.getTerm().getContext().environment().getRandom().nextInt();
   }
 
   /** A server acknowledges writes without changes until it has {@code visible}, or is fenced. */
@@ -212,6 +215,8 @@ public final class TableAdmin {
               && schema.getChangeStreamId() == visible.getChangeStreamId()
               && schema.getChangeStreamStartMicros() == StreamHistories.PENDING_START_MICROS) {
             schema.setChangeStreamStartMicros(clock.estimateTimeMicros());
+            // A discarded history can have had a stream with the same id.
+            StreamHistories.addRestart(schema, drawRestartId());
           }
         });
   }

@@ -63,6 +63,19 @@ class ChangeStreamTest {
   }
 
   @Test
+  void expiresChangesOfTableWithFewWrites() {
+    script.put("a", "deleted");
+    script.simulation.runFor(RETENTION.minusSeconds(1));
+    token = getOldestToken();
+    assertThat(readValues()).containsExactly("deleted");
+
+    script.simulation.runFor(RETENTION.dividedBy(4));
+
+    token = getOldestToken();
+    assertThat(readValues()).isEmpty();
+  }
+
+  @Test
   void startsLatestTokenAfterRecoveredChanges() {
     script.put("a", "1");
     script.findOwner("a").getProcess().kill();

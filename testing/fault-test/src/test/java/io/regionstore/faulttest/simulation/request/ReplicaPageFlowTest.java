@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.regionstore.client.Scan;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.protocol.ReplicationStatus.State;
+import io.regionstore.simulation.NetworkRule;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.stream.IntStream;
@@ -48,6 +49,32 @@ class ReplicaPageFlowTest extends ReplicationScenario {
     simulation.runFor(SETTLING_TIME);
 
     assertThat(target.scanValues("copy")).containsExactly("1");
+  }
+
+  /** What the replica applies after it is cut off from the source has been in its memory. */
+  @Test
+  void holdsBoundedBytesOfPagesWhileTargetIsStalled() {
+    int rowCount = 30;
+    target.cluster.resizeRegionServers(1);
+    IntStream.range(1, rowCount).forEach(index -> source.splitAt("key-" + (100 + index)));
+    putLargeRows(rowCount, /* valueBytes= */ 5 << 20);
+    NetworkRule partition = source.cluster.partitionFrom(target.cluster);
+    createReplica();
+    NetworkRule stall =
+        simulation
+            .getNetwork()
+            .delayMessages(
+                message ->
+                    message.source().host().startsWith("remote-region-server")
+                        && message.destination().host().startsWith("remote-file-server"),
+                Duration.ofSeconds(4));
+    partition.remove();
+    simulation.runFor(Duration.ofSeconds(3));
+    source.cluster.partitionFrom(target.cluster);
+    stall.remove();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(target.scanKeys(Scan.ALL)).hasSizeBetween(1, rowCount / 2);
   }
 
   private void assertCopyEndsWithoutFailure(int rowCount, int timeoutSeconds) {

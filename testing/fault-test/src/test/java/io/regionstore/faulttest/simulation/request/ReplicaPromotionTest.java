@@ -126,6 +126,27 @@ class ReplicaPromotionTest extends ReplicationScenario {
   }
 
   @Test
+  void keepsVersionsInChainThatCompactsBehindRuleChange() {
+    setSourceRule(Retention.KEEP_ALL);
+    createChain();
+    source.await(
+        source.table.mutate(
+            RowMutation.create("a")
+                .setCell(FAMILY, "q", 1, "kept")
+                .setCell(FAMILY, "q", 2, "deleted")));
+    assertEqualTables();
+    NetworkRule partition = dropMessagesFromOwner("a");
+    deleteVersion("a", FAMILY, 2);
+    setSourceRule(Retention.keepVersions(1));
+    simulation.runFor(CATCH_UP_TIME);
+    target.await(target.admin.compactTable(TABLE));
+    partition.remove();
+    simulation.runFor(CATCH_UP_TIME);
+
+    assertThat(target.get("a")).contains("kept");
+  }
+
+  @Test
   void reportsLagOfFirstHopInChain() {
     createChain();
     dropMessagesFromOwner("a");
@@ -167,9 +188,8 @@ class ReplicaPromotionTest extends ReplicationScenario {
     for (simulation.runFor(SETTLING_TIME);
         target.scanKeys(Scan.ALL).size() < 11;
         simulation.runFor(Duration.ofMillis(500))) {
-      // The master observes the lag once a second.
-      assertThat(getStatus(targetEndpoint).getLagMicros())
-          .isGreaterThan(trueClock.getWallClockMicros() - writeMicros - 1_500_000);
+      long ageMicros = trueClock.getWallClockMicros() - writeMicros;
+      assertThat(getStatus(targetEndpoint).getLagMicros()).isGreaterThan(ageMicros);
     }
   }
 

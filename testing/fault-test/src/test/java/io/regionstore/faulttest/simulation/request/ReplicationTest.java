@@ -46,8 +46,10 @@ class ReplicationTest extends ReplicationScenario {
     assertThat(target.get("key-100")).contains("new");
     assertThat(source.await(sourceEndpoint.createReplica(targetEndpoint, 2))).isEqualTo(1);
     assertThat(List.of(getStatus(sourceEndpoint), getStatus(targetEndpoint)))
-        .allSatisfy(status -> assertThat(status.getState()).isEqualTo(State.FOLLOWING))
-        .allSatisfy(status -> assertThat(status.getLagMicros()).isBetween(1L, 1_000_000L));
+        .allSatisfy(status -> assertThat(status.getState()).isEqualTo(State.FOLLOWING));
+    assertThat(getStatus(targetEndpoint).getLagMicros()).isBetween(1L, 200_000L);
+    // The source adds the age of the last report, which comes once a second.
+    assertThat(getStatus(sourceEndpoint).getLagMicros()).isBetween(1L, 1_200_000L);
   }
 
   @Test

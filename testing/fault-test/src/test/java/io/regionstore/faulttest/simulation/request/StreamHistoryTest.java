@@ -92,6 +92,19 @@ class StreamHistoryTest extends ReplicationScenario {
   }
 
   @Test
+  void rejectsTokenOfStreamThatOnlyDiscardedHistoryHad() {
+    Runnable returnToCopy = copySource();
+    setChangeRetention(RETENTION);
+    source.put("a", "discarded");
+    ChangeToken token = readChanges(getOldestToken()).token();
+
+    restartSource(returnToCopy);
+    setChangeRetention(RETENTION);
+
+    assertExpired(token, "returned to a copy");
+  }
+
+  @Test
   void resumesTokenAndReplicaAfterRestarts() {
     createReplica();
     ChangeToken token = getOldestToken();
@@ -129,20 +142,6 @@ class StreamHistoryTest extends ReplicationScenario {
     assertThat(getStatus(targetEndpoint).getState()).isEqualTo(State.FAILING);
     assertThat(getStatus(targetEndpoint).getError()).contains("returned to a copy");
     assertThat(target.scanValues(TABLE)).containsExactly("discarded");
-  }
-
-  @Test
-  void expiresChangesOfTableWithFewWrites() {
-    setChangeRetention(Duration.ofMinutes(1));
-    source.put("a", "deleted");
-    source.await(source.table.deleteRow("a"));
-    ChangeToken token = getOldestToken();
-    simulation.runFor(Duration.ofSeconds(59));
-    assertThat(readChanges(getOldestToken()).changes()).hasSize(2);
-
-    simulation.runFor(Duration.ofSeconds(18));
-
-    assertExpired(token, "have expired");
   }
 
   @Test

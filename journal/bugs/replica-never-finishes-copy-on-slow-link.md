@@ -1,0 +1,16 @@
+# On a slow link, a replica's copy never ends
+
+**Found by** an independent model tester, on real processes.
+
+**How it showed.** 96 MB in 96 regions crossed a link of 10 Mbit/s. After 323 s and 412 MB, the replica had 1,100 of 9,600 rows.
+
+**Cause.** Each shard requested 32 pages at once, with a timeout of 10 s. Late responses were discarded, and the retries queued behind them.
+
+**Fix.** A window per source starts at 2 pages, grows with responses within 1 s, and is halved by those above 2.5 s. If a page times out and a probe then succeeds, the next page gets 2 minutes. Only a repeated failure makes the status `failing`.
+The same copy now ended after 110 s and 122 MB, on a busy machine.
+
+**A wrong turn.** Both tests first failed with the fix. The simulated transport did not extend a timeout while a response arrived, as the real one does.
+
+**Cost.** An unreachable region server shows in the status after 20 s instead of 10. A row that needs over 2 minutes on the link, which is a client's longest timeout, still fails.
+
+**Tests.** `ReplicaPageFlowTest`: `copiesManyRegionsOverSlowLinkWithoutFailure` and `copiesRowsThatEachNeedLongerThanOrdinaryTimeout`.
