@@ -9,6 +9,9 @@
 **Fix.** The master drops a family, or changes a rule, once every segment's checkpoint has reached that change. A segment that is ahead stops at the first write of the next retention version,
 and at the first write to a family whose name is still in use. See the [decision](../decisions/replication.md#schema-changes).
 
+**A bug in the fix.** A tester read that the kept families can take a replica above 256, which a chained replica and a restore then rejected. They now check each family by itself
+(`followsReplicaWhoseUndroppedFamiliesExceedLimit`).
+
 **What remains.** A row that is ahead shows the dropped family beside later writes, until the slowest row arrives. Servers adopt a rule at slightly different moments, so in a region that has merged since,
 a write of that moment can follow the stop. It is still applied correctly, but a promotion exactly there evaluates its row under the new rule.
 

@@ -20,11 +20,19 @@ public final class RestoreRules {
   private RestoreRules() {}
 
   public static void checkSchema(TableSchema schema) {
-    var _ = SchemaRules.createSchema(schema, /* tableId= */ 0);
+    // A replica in a catch-up can exceed the limit on families, with those that it has yet to drop.
+    TableSchema emptySchema = schema.toBuilder().clearFamilies().clearRetiredRules().build();
+    var _ = SchemaRules.createSchema(emptySchema, /* tableId= */ 0);
     SchemaRules.checkRetiredRulesSize(schema);
     checkArgument(!schema.hasPendingSchemaChange(), "the schema has a pending drop");
     var familyIds = new HashSet<Integer>();
+    var names = new HashSet<String>();
     for (FamilySchema family : schema.getFamiliesList()) {
+      var _ =
+          SchemaRules.createSchema(
+              emptySchema.toBuilder().addFamilies(family).build(), /* tableId= */ 0);
+      checkArgument(
+          names.add(family.getName()), "the column family '" + family.getName() + "' is repeated");
       int familyId = family.getFamilyId();
       checkArgument(
           familyId > 0 && familyId <= schema.getLastFamilyId() && familyIds.add(familyId),

@@ -11,12 +11,15 @@ import io.regionstore.client.Scan;
 import io.regionstore.client.Selection;
 import io.regionstore.client.TableChange;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
+import io.regionstore.protocol.Limits;
+import io.regionstore.protocol.ReplicationStatus.State;
 import io.regionstore.runtime.Environment;
 import io.regionstore.simulation.NetworkRule;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -110,6 +113,24 @@ class ReplicaPromotionTest extends ReplicationScenario {
     compactAndPromoteReplica();
 
     assertThat(target.get("a")).contains("old");
+  }
+
+  @Test
+  void followsReplicaWhoseUndroppedFamiliesExceedLimit() {
+    List<TableChange> additions =
+        IntStream.range(1, Limits.MAX_FAMILY_COUNT)
+            .<TableChange>mapToObj(
+                index -> new TableChange.AddFamily("g" + index, Retention.KEEP_ALL))
+            .toList();
+    source.await(source.admin.alterTable(TABLE, additions));
+    createChain();
+    dropMessagesFromOwner("a");
+    alterSource(new TableChange.DropFamily(FAMILY));
+    alterSource(new TableChange.AddFamily("new", Retention.KEEP_ALL));
+    simulation.runFor(SETTLING_TIME.multipliedBy(2));
+
+    assertThat(target.getSchema().getFamiliesCount()).isEqualTo(Limits.MAX_FAMILY_COUNT + 1);
+    assertThat(getStatus(targetEndpoint).getState()).isEqualTo(State.FOLLOWING);
   }
 
   @Test
