@@ -8,7 +8,9 @@ An independent model tester created about 250 tables with deeply nested retentio
 
 - `MetadataSize` counts families and the nodes of rules, for tables and snapshots. It also counts loaded ranges and replica segments, which it had omitted.
 - All families together may take 128 MiB, because every region server holds them too. Creations, alterations and a replica's adoption of a schema check that.
-- `RuleInterner` shares equal rules while a master loads rows. A cluster that 0.4.0 has overfilled with copies therefore loads.
+- `RuleInterner` shares equal rules while a master loads rows, and while a server parses a large heartbeat. A cluster that 0.4.0 has overfilled with copies therefore starts.
+
+**Wrong guess.** The first version changed only the master. After an upgrade with 211 such tables, a region server exited with `OutOfMemoryError`, which failed `cluster start`.
 
 **Rejected.** Keeping rules encoded would change every reader of a schema. Sharing the operands of rules takes more heap than it saves when all differ.
 

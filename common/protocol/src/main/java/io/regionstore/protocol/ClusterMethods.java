@@ -29,7 +29,12 @@ public final class ClusterMethods {
 
   // Served by region servers.
   public static final RpcMethod<HeartbeatRequest, HeartbeatResponse> HEARTBEAT =
-      defineMethod(210, "Heartbeat", HeartbeatRequest.parser(), HeartbeatResponse.parser());
+      new RpcMethod<>(
+          210,
+          "Heartbeat",
+          TrafficClass.CONTROL,
+          new HeartbeatCodec(),
+          Codec.forProtobuf(HeartbeatResponse.parser()));
   public static final RpcMethod<ProbePeerRequest, BoolValue> PROBE_PEER =
       defineMethod(292, "ProbePeer", ProbePeerRequest.parser(), BoolValue.parser());
   public static final RpcMethod<OpenRegionsRequest, Empty> OPEN_REGIONS =

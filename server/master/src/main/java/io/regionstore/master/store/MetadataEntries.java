@@ -7,6 +7,7 @@ import io.regionstore.protocol.MutationCursor;
 import io.regionstore.protocol.MutationType;
 import io.regionstore.protocol.PackedMutations;
 import io.regionstore.protocol.RowEntryCursor;
+import io.regionstore.protocol.RuleInterner;
 import io.regionstore.protocol.ScanResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -86,7 +87,20 @@ public final class MetadataEntries {
   }
 
   private static MetadataRow parseRow(MutationCursor cell) {
-    return RuleInterner.internRules(
-        StoredMessages.parse(MetadataRow.parser(), cell.copyValue(), "a metadata row"));
+    MetadataRow row =
+        StoredMessages.parse(MetadataRow.parser(), cell.copyValue(), "a metadata row");
+    // A snapshot shares its table's schema in the master that has admitted it, so a load must too.
+    if (row.getSnapshot().hasSchema()) {
+      return MetadataRows.of(
+          row.getSnapshot().toBuilder()
+              .setSchema(RuleInterner.internSchema(row.getSnapshot().getSchema()))
+              .build());
+    }
+    return row.hasTable()
+        ? MetadataRows.of(
+            row.getTable().toBuilder()
+                .setSchema(RuleInterner.internSchema(row.getTable().getSchema()))
+                .build())
+        : row;
   }
 }
