@@ -319,7 +319,7 @@ class BulkLoadTest {
     assertServerRejects(encodeFile(cell, "c", "b"), "out of order");
     assertServerRejects(encodeFile(cell, "b", "z"), "outside");
     assertServerRejects(encodeFile(delete, "b"), "only adds cells");
-    assertServerRejects(encodeFile(nanosecondCell, "b"), "would never expire");
+    assertServerRejects(encodeFile(nanosecondCell, "b"), "probably in nanoseconds");
     cell.truncate(cell.getLength() - 2);
     assertServerRejects(encodeFile(cell, "b"), "malformed");
     assertThat(script.scanKeys(Scan.ALL)).isEmpty();
