@@ -1,6 +1,7 @@
 package io.regionstore.fileservice.client;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.FileCallRelay;
@@ -63,16 +64,28 @@ final class ServerRoute {
       return;
     }
     var workingRelays = new ArrayList<Address>();
+    var relayedProbes = new ArrayList<CompletableFuture<Void>>();
     if (failure == null) {
       workingRelays.add(requireNonNull(relayAddress));
     } else {
       for (Address candidate : chooseCandidates(target)) {
         Transport relayed = FileCallRelay.createRelayedTransport(context.transport(), candidate);
-        var _ = sendProbe(relayed, target).thenRun(() -> workingRelays.add(candidate));
+        relayedProbes.add(sendProbe(relayed, target).thenRun(() -> workingRelays.add(candidate)));
       }
     }
     search =
         sendProbe(context.transport(), target)
+            .exceptionallyCompose(
+                directFailure ->
+                    // A refusal overtakes the relays, and the server may start before they probe.
+                    StoreException.getCode(directFailure) == ErrorCode.CONNECTION_REFUSED
+                        ? Futures.awaitEnd(Futures.awaitAll(relayedProbes))
+                            .thenCompose(
+                                _ ->
+                                    workingRelays.isEmpty()
+                                        ? failedFuture(directFailure)
+                                        : sendProbe(context.transport(), target))
+                        : failedFuture(directFailure))
             .handle((_, directFailure) -> isUnreachable(directFailure) && !workingRelays.isEmpty())
             .thenAccept(
                 needsRelay -> {
@@ -114,10 +127,8 @@ final class ServerRoute {
         target, FileMethods.PROBE, NoContent.getDefaultInstance(), RemoteServer.PROBE_TIMEOUT);
   }
 
-  /** A refused connection or a rejected certificate shows that the path works. */
+  /** A rejected certificate shows that the path works, but a refusal may be a firewall's. */
   private static boolean isUnreachable(@Nullable Throwable failure) {
-    return failure != null
-        && Futures.isTransient(failure)
-        && StoreException.getCode(failure) != ErrorCode.CONNECTION_REFUSED;
+    return failure != null && Futures.isTransient(failure);
   }
 }

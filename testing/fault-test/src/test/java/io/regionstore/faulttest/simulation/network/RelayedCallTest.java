@@ -52,6 +52,20 @@ class RelayedCallTest {
         .contains(unreachableServers.toString());
   }
 
+  @Test
+  void relaysCallsToServersThatRefuseConnections() {
+    script.simulation.getNetwork().healAll();
+    script.simulation.runFor(Duration.ofSeconds(10));
+    for (Node fileServer : unreachableServers) {
+      script.simulation.getNetwork().refuseConnections(owner.getAddress(), fileServer.getAddress());
+      script.simulation.runFor(Duration.ofSeconds(6));
+    }
+
+    assertOwnerServes();
+    assertThat(script.await(script.admin.checkCluster()).warnings())
+        .anyMatch(it -> it.contains(unreachableServers.toString()));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {3, 4, 5})
   void replacesKilledRelay(int relayIndex) {
