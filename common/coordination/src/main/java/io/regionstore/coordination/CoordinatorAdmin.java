@@ -105,10 +105,16 @@ public final class CoordinatorAdmin {
    * if no majority would remain.
    */
   public CompletableFuture<Void> declareLost(String name) {
-    return listMembers().thenCompose(members -> declareLost(name, members));
+    return declareLost(name, /* finalCheck= */ () -> {});
   }
 
-  private CompletableFuture<Void> declareLost(String name, List<Member> members) {
+  /** As {@link #declareLost(String)}, but stores nothing if {@code finalCheck} throws. */
+  public CompletableFuture<Void> declareLost(String name, Runnable finalCheck) {
+    return listMembers().thenCompose(members -> declareLost(name, members, finalCheck));
+  }
+
+  private CompletableFuture<Void> declareLost(
+      String name, List<Member> members, Runnable finalCheck) {
     List<Member> reachableMembers = members.stream().filter(Member::isReachable).toList();
     if (reachableMembers.isEmpty()) {
       return Futures.fail(
@@ -120,10 +126,11 @@ public final class CoordinatorAdmin {
             .build();
     // One stored declaration spreads to all members, so all must agree before any stores it.
     return callMembers(reachableMembers, VALIDATE_DECLARATION, request)
+        .thenRun(finalCheck)
         .thenCompose(
             _ ->
                 EffectTracker.reportFailureAsUnknown(
-                    callMembers(reachableMembers, STORE_DECLARATION, request)));
+                    callMembers(reachableMembers, STORE_DECLARATION.withStrictTimeout(), request)));
   }
 
   private static Member getMember(String name, List<Member> members) {

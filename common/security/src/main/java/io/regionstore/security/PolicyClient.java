@@ -31,7 +31,7 @@ public final class PolicyClient implements AutoCloseable {
 
   /** Returns the new policy, once every process enforces it. */
   public Policy changePolicy(PolicyChange change) {
-    return callAnySeed(PolicyMethods.CHANGE_POLICY, change);
+    return callAnySeed(PolicyMethods.CHANGE_POLICY.withStrictTimeout(), change);
   }
 
   /** Switches to the next seed only after an attempt that certainly had no effect. */

@@ -2,6 +2,7 @@ package io.regionstore.security;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.regionstore.coordination.CallerDeadline;
 import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.protocol.ClusterMethods;
@@ -47,7 +48,7 @@ public final class PolicyService {
 
   /** A repeated revocation reports the absence of its grant only once no server enforces it. */
   private CompletableFuture<Policy> changePolicy(PolicyChange change) {
-    return store
+    return new PolicyStore(CallerDeadline.forCurrentCaller(context).createStore())
         .changePolicy(change, CurrentCaller.getCaller().identity())
         .exceptionallyCompose(
             failure ->

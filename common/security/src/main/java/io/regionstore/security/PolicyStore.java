@@ -30,7 +30,8 @@ final class PolicyStore {
   /**
    * Applies {@code change} by compare-and-set, and returns the new policy. The policy that it
    * replaces must allow {@code caller} to change rights, so that a revoked administrator cannot
-   * grant again through an outdated process.
+   * grant again through an outdated process. A rejected change rewrites the old policy, so that a
+   * revocation which finds no grant also stops one whose write is still in flight.
    */
   CompletableFuture<Policy> changePolicy(PolicyChange change, CallerIdentity caller) {
     return attemptChange(change, caller, 0);
@@ -49,16 +50,15 @@ final class PolicyStore {
             record -> {
               Policy oldPolicy = decodeRecord(record);
               checkAdministrator(oldPolicy, caller);
-              Policy policy = Policies.applyChange(oldPolicy, change);
+              CompletableFuture<Policy> result =
+                  Futures.invoke(() -> completedFuture(Policies.applyChange(oldPolicy, change)));
+              Policy policy = result.isCompletedExceptionally() ? oldPolicy : result.resultNow();
               CompletableFuture<Boolean> write =
                   record.isEmpty()
                       ? store.create(PATH, policy.toByteArray())
                       : store.compareAndSet(PATH, record.get().version(), policy.toByteArray());
               return write.thenCompose(
-                  isStored ->
-                      isStored
-                          ? completedFuture(policy)
-                          : attemptChange(change, caller, conflictCount + 1));
+                  isStored -> isStored ? result : attemptChange(change, caller, conflictCount + 1));
             });
   }
 

@@ -6,8 +6,8 @@ import io.regionstore.client.OperatorClient;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.protocol.CheckNodeStopRequest;
 import io.regionstore.protocol.NodeRole;
+import io.regionstore.protocol.NodeStates;
 import io.regionstore.protocol.NodeStopCheck;
-import io.regionstore.protocol.NodeSummary;
 import io.regionstore.protocol.OperatorMethods;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
@@ -64,7 +64,7 @@ public final class StopGate {
     try {
       long startNanos = System.nanoTime();
       NodeStopCheck check = checkAndReserveStop(nodeName);
-      if (check.getReasonsCount() > 0 || check.getNode().getState() == NodeSummary.State.DOWN) {
+      if (check.getReasonsCount() > 0 || NodeStates.hasExited(check)) {
         return check.getReasonsList();
       }
       List<String> reasons = listRegionReasons(nodeName);

@@ -6,6 +6,7 @@ import io.regionstore.master.membership.ConnectivitySurvey;
 import io.regionstore.master.membership.FailoverProbes;
 import io.regionstore.master.membership.FailureDetector;
 import io.regionstore.master.store.ServerList;
+import io.regionstore.master.store.ServerRecord;
 import io.regionstore.master.store.WatchRequest;
 import io.regionstore.master.term.MasterSettings;
 import io.regionstore.metadata.MasterRegistry;
@@ -51,6 +52,9 @@ final class LeaderWatch {
   /** A leader that has answered a relayed probe gets as long as a blocked event loop does. */
   private static final int RELAYED_TIMEOUT_FACTOR = 3;
 
+  /** The region servers that a standby surveys while the leader is well connected. */
+  private static final int SAMPLE_SIZE = 5;
+
   /** The standby that watches. */
   interface Listener {
     /** {@code isStable} once the leader has been active for {@link #STABLE_TERM_DURATION}. */
@@ -58,6 +62,9 @@ final class LeaderWatch {
 
     /** The leader has refused a connection, or holds no term. */
     void handleRejection();
+
+    /** {@code isCutOff} while the leader is connected with most region servers, and this is not. */
+    void handleConnectivity(boolean isCutOff);
 
     /** The region server process at {@code address} may have failed with the leader. */
     void handleSilentServer(Address address);
@@ -91,7 +98,9 @@ final class LeaderWatch {
   private CompletableFuture<?> coordinatorCheck = Futures.completedVoid();
   private long activeResponseCount;
   private int silentServerCount;
+  private List<Address> sampledAddresses = List.of();
   private int betterConnectedRoundCount;
+  private int worseConnectedRoundCount;
   private boolean hasReachedCoordinators;
   private boolean isClusterBusy;
   private boolean hasDirectResponse;
@@ -158,13 +167,21 @@ final class LeaderWatch {
 
   /** With a factor of two, a term cannot pass back and forth between similar masters. */
   private void compareConnectivity() {
+    boolean isLeaderInDoubt = leaderInfo.hasServerConnectivity();
     ServerConnectivity connectivity = leaderInfo.getServerConnectivity();
-    List<Address> addresses = connectivity.getAddressesList().stream().map(Address::parse).toList();
+    List<Address> addresses =
+        isLeaderInDoubt
+            ? connectivity.getAddressesList().stream().map(Address::parse).toList()
+            : sampledAddresses;
     survey.surveyServers(addresses);
-    boolean isBetterConnected =
-        addresses.stream().filter(survey::isConnected).count()
-            > 2L * connectivity.getConnectedCount();
-    betterConnectedRoundCount = isBetterConnected ? betterConnectedRoundCount + 1 : 0;
+    long connectedCount = addresses.stream().filter(survey::isConnected).count();
+    boolean isBetter = isLeaderInDoubt && connectedCount > 2L * connectivity.getConnectedCount();
+    boolean isWorse = !isLeaderInDoubt && 2 * connectedCount < addresses.size();
+    betterConnectedRoundCount = isBetter ? betterConnectedRoundCount + 1 : 0;
+    worseConnectedRoundCount = isWorse ? worseConnectedRoundCount + 1 : 0;
+    listener.handleConnectivity(
+        probeInterval.multipliedBy(worseConnectedRoundCount).compareTo(ConnectivitySurvey.WINDOW)
+            > 0);
   }
 
   private boolean isSuccessorDue() {
@@ -229,6 +246,13 @@ final class LeaderWatch {
 
   private void processServerList(ServerList list) {
     probes.setRegionServers(list.getServersList());
+    sampledAddresses =
+        list.getServersList().stream()
+            .map(ServerRecord::getAddress)
+            .distinct()
+            .limit(SAMPLE_SIZE)
+            .map(Address::parse)
+            .toList();
     isClusterBusy = list.getHasBusyProcess();
   }
 

@@ -234,6 +234,9 @@ public final class Master implements Service {
     if (!election.isActiveMasterKnown()) {
       return Optional.of("it knows of no active master");
     }
+    if (election.isStandbyCutOff()) {
+      return Optional.of("it is cut off from most region servers");
+    }
     return election.isCopyingMetadata()
         ? Optional.of("it is copying the metadata")
         : Optional.empty();

@@ -125,6 +125,7 @@ final class MasterElection {
   private final Duration failureTimeout;
   private Role role = new Standby(ClusterInfo.getDefaultInstance());
   private boolean isHandingOver;
+  private boolean isCutOffFromServers;
   private int timeoutDoublings;
   private int failedHealthCheckCount;
   private long lastWatchedNanos;
@@ -188,6 +189,11 @@ final class MasterElection {
   /** Returns whether this master is a standby that would have to load the metadata. */
   boolean isCopyingMetadata() {
     return role instanceof Standby && !follower.hasReplica();
+  }
+
+  /** Returns whether this master is a standby that could not serve most region servers. */
+  boolean isStandbyCutOff() {
+    return role instanceof Standby && isCutOffFromServers;
   }
 
   /** Completes at the end of the activation in progress, if any, or after a timeout. */
@@ -488,6 +494,11 @@ final class MasterElection {
     @Override
     public void handleRejection() {
       leaderResponseExpiryNanos = loop.getMonotonicNanos();
+    }
+
+    @Override
+    public void handleConnectivity(boolean isCutOff) {
+      isCutOffFromServers = isCutOff;
     }
 
     @Override

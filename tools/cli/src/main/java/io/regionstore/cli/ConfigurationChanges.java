@@ -7,7 +7,7 @@ import io.regionstore.launcher.Polling;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.ConfigurationRecord;
 import io.regionstore.protocol.Empty;
-import io.regionstore.protocol.NodeStates;
+import io.regionstore.protocol.NodeSummary;
 import io.regionstore.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.List;
@@ -45,7 +45,10 @@ final class ConfigurationChanges {
         .readFromAnyServer(AdminMethods.LIST_NODES, Empty.getDefaultInstance())
         .getNodesList()
         .stream()
-        .filter(node -> NodeStates.isRunning(node) && node.getConfigurationRevision() < revision)
+        .filter(
+            node ->
+                node.getState() != NodeSummary.State.DOWN
+                    && node.getConfigurationRevision() < revision)
         .map(node -> node.getIdentity().getName())
         .toList();
   }

@@ -13,6 +13,7 @@ import io.regionstore.runtime.ErrorMessages;
 import java.util.Comparator;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /** Changes the rate limits in the configuration record. Confined to the event loop. */
@@ -22,11 +23,12 @@ public final class RateLimitAdmin {
 
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.@-]{0,127}");
 
-  private final ConfigurationStore store;
+  private final Supplier<ConfigurationStore> storeFactory;
   private final boolean hasTls;
 
-  public RateLimitAdmin(ConfigurationStore store, boolean hasTls) {
-    this.store = store;
+  /** {@code storeFactory} returns a store that observes the current caller's deadline. */
+  public RateLimitAdmin(Supplier<ConfigurationStore> storeFactory, boolean hasTls) {
+    this.storeFactory = storeFactory;
     this.hasTls = hasTls;
   }
 
@@ -50,6 +52,7 @@ public final class RateLimitAdmin {
     checkArgument(
         hasTls || subject.getKind() == LimitSubject.Kind.TABLE || isUnlimited(change),
         "a limit for a client requires TLS, because a client's name is that of its certificate");
+    ConfigurationStore store = storeFactory.get();
     return store
         .readRecord()
         .thenCompose(stored -> store.replaceRecord(stored, record -> applyChange(change, record)))

@@ -7,20 +7,23 @@ import io.regionstore.protocol.OperatorMethods;
 import io.regionstore.rpc.AuditLog;
 import io.regionstore.rpc.Transport;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Reads and changes the cluster-wide settings. Confined to the event loop. */
 public final class SettingsAdmin {
-  private final ConfigurationStore store;
+  private final Supplier<ConfigurationStore> storeFactory;
   private final SettingTarget target;
 
-  public SettingsAdmin(ConfigurationStore store, ConfigurationReplica replica) {
-    this.store = store;
+  /** {@code storeFactory} returns a store that observes the current caller's deadline. */
+  public SettingsAdmin(Supplier<ConfigurationStore> storeFactory, ConfigurationReplica replica) {
+    this.storeFactory = storeFactory;
     this.target = replica.getSettingTarget();
   }
 
   public void serveMethods(Transport transport) {
     transport.serve(
-        OperatorMethods.GET_CONFIGURATION, _ -> store.readRecord().thenApply(StoredRecord::record));
+        OperatorMethods.GET_CONFIGURATION,
+        _ -> storeFactory.get().readRecord().thenApply(StoredRecord::record));
     transport.serve(
         OperatorMethods.CHANGE_SETTINGS,
         AuditLog.wrapHandler(OperatorMethods.CHANGE_SETTINGS, this::changeSettings));
@@ -28,6 +31,7 @@ public final class SettingsAdmin {
 
   private CompletableFuture<ConfigurationRecord> changeSettings(ChangeSettingsRequest request) {
     request.getNewSettingsMap().forEach(target::checkValue);
+    ConfigurationStore store = storeFactory.get();
     return store
         .readRecord()
         .thenCompose(stored -> store.replaceRecord(stored, record -> applyChange(request, record)))

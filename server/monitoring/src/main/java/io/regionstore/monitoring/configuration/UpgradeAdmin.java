@@ -6,7 +6,6 @@ import io.regionstore.monitoring.configuration.ConfigurationStore.StoredRecord;
 import io.regionstore.protocol.ConfigurationRecord;
 import io.regionstore.protocol.NodeList;
 import io.regionstore.protocol.NodeRelease;
-import io.regionstore.protocol.NodeRole;
 import io.regionstore.protocol.NodeStates;
 import io.regionstore.protocol.NodeSummary;
 import io.regionstore.protocol.OperatorMethods;
@@ -23,10 +22,16 @@ import java.util.function.Supplier;
 /** Reports and raises the feature level. Confined to the event loop. */
 public final class UpgradeAdmin {
   private final ConfigurationStore store;
+  private final Supplier<ConfigurationStore> writerFactory;
   private final Supplier<CompletableFuture<NodeList>> nodeLister;
 
-  public UpgradeAdmin(ConfigurationStore store, Supplier<CompletableFuture<NodeList>> nodeLister) {
+  /** {@code writerFactory} returns a store that observes the current caller's deadline. */
+  public UpgradeAdmin(
+      ConfigurationStore store,
+      Supplier<ConfigurationStore> writerFactory,
+      Supplier<CompletableFuture<NodeList>> nodeLister) {
     this.store = store;
+    this.writerFactory = writerFactory;
     this.nodeLister = nodeLister;
   }
 
@@ -40,6 +45,7 @@ public final class UpgradeAdmin {
 
   /** Raises the level to the newest one of a running process, if every process supports that. */
   CompletableFuture<ConfigurationRecord> finalizeUpgrade() {
+    ConfigurationStore writer = writerFactory.get();
     return store
         .readRecord()
         .thenCompose(
@@ -48,15 +54,16 @@ public final class UpgradeAdmin {
                     .thenCompose(
                         level ->
                             level > stored.record().getFeatureLevel()
-                                ? store
+                                ? writer
                                     .replaceRecord(
                                         stored, record -> record.setProposedFeatureLevel(level))
-                                    .thenCompose(this::commitProposal)
+                                    .thenCompose(proposal -> commitProposal(writer, proposal))
                                 : completedFuture(stored)))
         .thenApply(StoredRecord::record);
   }
 
-  private CompletableFuture<StoredRecord> commitProposal(StoredRecord proposal) {
+  private CompletableFuture<StoredRecord> commitProposal(
+      ConfigurationStore writer, StoredRecord proposal) {
     int proposedLevel = proposal.record().getProposedFeatureLevel();
     return fetchCommonLevel(proposal)
         .thenCompose(
@@ -66,7 +73,7 @@ public final class UpgradeAdmin {
                     ErrorCode.UNAVAILABLE, "the processes were downgraded concurrently");
               }
               // The commit point. A crash before it leaves a proposal, which has no effect.
-              return store.replaceRecord(
+              return writer.replaceRecord(
                   proposal,
                   record -> record.setFeatureLevel(proposedLevel).clearProposedFeatureLevel());
             });
@@ -96,7 +103,7 @@ public final class UpgradeAdmin {
                 computeStatus(stored.record().getFeatureLevel(), releasesByName, nodes));
   }
 
-  /** Coordinators and gateways do not register. A gateway that is down does not count. */
+  /** Every listed process counts, and is outdated if its release is unknown. */
   private static UpgradeStatus computeStatus(
       int level, Map<String, NodeRelease> releasesByName, NodeList nodes) {
     var levelsByName = new TreeMap<String, Integer>();
@@ -105,8 +112,11 @@ public final class UpgradeAdmin {
     int newestLevel = level;
     for (NodeSummary node : nodes.getNodesList()) {
       int nodeLevel = node.getRelease().getSupportedFeatureLevel();
-      if (NodeStates.isRunning(node) || node.getIdentity().getRole() == NodeRole.COORDINATOR) {
-        levelsByName.merge(node.getIdentity().getName(), nodeLevel, Math::min);
+      String name = node.getIdentity().getName();
+      if (node.hasRelease() || !releasesByName.containsKey(name)) {
+        levelsByName.merge(name, nodeLevel, Math::min);
+      }
+      if (NodeStates.isRunning(node)) {
         newestLevel = Math.max(newestLevel, nodeLevel);
       }
     }

@@ -31,7 +31,8 @@ import java.util.stream.Collectors;
  *
  * @param heartbeatsByName one heartbeat for each name
  * @param heartbeatsByIdentity one heartbeat for each process, also if several have the same name
- * @param isComplete whether a node without a heartbeat is down
+ * @param isComplete whether a coordinator has run for long enough to have every heartbeat that
+ *     reaches it
  * @param unresponsiveCoordinators addresses from the setting {@code coordinators}
  */
 record Liveness(
@@ -61,6 +62,14 @@ record Liveness(
             .toList();
     return Futures.awaitEnd(Futures.awaitAll(calls))
         .thenApply(_ -> mergeResponses(coordinators, responsesByCoordinator));
+  }
+
+  /**
+   * Returns whether a node without a heartbeat is down. To a minority of the coordinators, the rest
+   * of a partitioned cluster is absent too.
+   */
+  boolean provesAbsence() {
+    return isComplete && responsiveCoordinatorCount > unresponsiveCoordinators.size();
   }
 
   boolean isReady(String nodeName) {

@@ -3,6 +3,7 @@ package io.regionstore.monitoring.node;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.regionstore.coordination.CallerDeadline;
 import io.regionstore.coordination.CoordinatorAdmin;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.client.FileServiceClient;
@@ -49,6 +50,7 @@ final class LossDeclarer {
    * Fails with {@code INVALID_ARGUMENT} if the node runs, and {@code NOT_FOUND} if it is unknown.
    */
   CompletableFuture<Void> declareLost(String nodeName) {
+    var deadline = CallerDeadline.forCurrentCaller(context);
     return queries
         .fetchInventory()
         .thenCompose(
@@ -58,8 +60,8 @@ final class LossDeclarer {
                         _ ->
                             inventory
                                 .findMember(nodeName)
-                                .map(member -> declareCoordinatorLost(member.address()))
-                                .orElseGet(() -> storeDeclaration(nodeName, inventory))))
+                                .map(member -> declareCoordinatorLost(member.address(), deadline))
+                                .orElseGet(() -> storeDeclaration(nodeName, inventory, deadline))))
         .thenRun(() -> LOGGER.warn("an operator has declared {} lost", nodeName));
   }
 
@@ -70,11 +72,11 @@ final class LossDeclarer {
   private CompletableFuture<Void> checkNodeIsDown(String nodeName, Liveness liveness) {
     NodeHeartbeat heartbeat = liveness.heartbeatsByName().get(nodeName);
     if (heartbeat == null) {
-      return liveness.isComplete()
+      return liveness.provesAbsence()
           ? Futures.completedVoid()
           : Futures.fail(
               ErrorCode.UNAVAILABLE,
-              "cannot verify that node '%s' is down: the coordinators %s do not respond"
+              "cannot verify that node '%s' is down: the coordinators %s do not respond, and a majority must. Start them, with an empty directory if a disk is lost"
                   .formatted(nodeName, liveness.unresponsiveCoordinators()));
     }
     return Futures.sleep(context.environment().getEventLoop(), HEARTBEAT_POLL_INTERVAL)
@@ -97,7 +99,7 @@ final class LossDeclarer {
    * it too. That needs the quorum for which the declaration may be a precondition, and is not
    * awaited.
    */
-  private CompletableFuture<Void> declareCoordinatorLost(Address address) {
+  private CompletableFuture<Void> declareCoordinatorLost(Address address, CallerDeadline deadline) {
     Supplier<CompletableFuture<Void>> registryUpdate =
         () ->
             registry.updateRecords(
@@ -108,7 +110,7 @@ final class LossDeclarer {
                             records,
                             /* isKnownElsewhere= */ true)));
     return coordinatorAdmin
-        .declareLost(address.toString())
+        .declareLost(address.toString(), deadline::checkNotExpired)
         .thenRun(
             () ->
                 Futures.logFailure(
@@ -117,11 +119,13 @@ final class LossDeclarer {
   }
 
   /** Stores the declaration about any node but a coordinator, which requires a quorum. */
-  private CompletableFuture<Void> storeDeclaration(String nodeName, NodeInventory inventory) {
+  private CompletableFuture<Void> storeDeclaration(
+      String nodeName, NodeInventory inventory, CallerDeadline deadline) {
     return registry
         .readRecords()
         .exceptionallyCompose(
             failure -> failedFuture(explainReadFailure(nodeName, inventory, failure)))
+        .thenRun(deadline::checkNotExpired)
         .thenCompose(_ -> EffectTracker.runRequest(effects -> writeDeclaration(nodeName, effects)));
   }
 

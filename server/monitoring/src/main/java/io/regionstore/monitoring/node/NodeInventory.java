@@ -87,7 +87,7 @@ record NodeInventory(Liveness liveness, List<NodeRecord> records, List<Member> m
                 .setName(name)
                 .setRole(NodeRole.COORDINATOR)
                 .setAddress(member.address().toString()))
-        .setState(member.isReachable() ? runningState : State.DOWN);
+        .setState(member.isReachable() ? runningState : getAbsentState());
   }
 
   /** {@link Member#name} is the address if no coordinator that responds knows the name. */
@@ -99,6 +99,9 @@ record NodeInventory(Liveness liveness, List<NodeRecord> records, List<Member> m
 
   private NodeSummary.Builder summarizeRecord(NodeRecord record, long nowMicros) {
     NodeSummary.Builder node = summarizeAbsentNode(record.getIdentity());
+    if (record.hasGatewayRelease()) {
+      node.setRelease(record.getGatewayRelease());
+    }
     if (record.hasDownSinceMicros()) {
       node.setDownMillis(Math.max(0, nowMicros - record.getDownSinceMicros()) / 1_000);
     }
@@ -106,9 +109,11 @@ record NodeInventory(Liveness liveness, List<NodeRecord> records, List<Member> m
   }
 
   private NodeSummary.Builder summarizeAbsentNode(NodeIdentity identity) {
-    return NodeSummary.newBuilder()
-        .setIdentity(identity)
-        .setState(liveness.isComplete() ? State.DOWN : State.UNKNOWN);
+    return NodeSummary.newBuilder().setIdentity(identity).setState(getAbsentState());
+  }
+
+  private State getAbsentState() {
+    return liveness.provesAbsence() ? State.DOWN : State.UNKNOWN;
   }
 
   private static NodeSummary.Builder summarizeHeartbeat(NodeHeartbeat heartbeat) {

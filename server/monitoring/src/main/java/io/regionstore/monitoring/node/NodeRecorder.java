@@ -3,7 +3,9 @@ package io.regionstore.monitoring.node;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.master.Master;
 import io.regionstore.monitoring.history.ClusterHistory;
+import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.protocol.NodeRecord;
+import io.regionstore.protocol.NodeRole;
 import io.regionstore.protocol.NodeRoles;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.PeriodicTasks;
@@ -104,13 +106,21 @@ final class NodeRecorder {
     return records.map(record -> record.getIdentity().getName()).collect(Collectors.toSet());
   }
 
+  private static NodeRecord createRecord(NodeHeartbeat heartbeat) {
+    NodeRecord.Builder record = NodeRecord.newBuilder().setIdentity(heartbeat.getIdentity());
+    if (heartbeat.getIdentity().getRole() == NodeRole.GATEWAY) {
+      record.setGatewayRelease(heartbeat.getRelease());
+    }
+    return record.build();
+  }
+
   static List<NodeRecord> applyLiveness(
       List<NodeRecord> records, Liveness liveness, long nowMicros) {
     var recordsByName = new TreeMap<String, NodeRecord>();
     for (NodeRecord record : records) {
       recordsByName.put(
           record.getIdentity().getName(),
-          liveness.isComplete() && !record.hasDownSinceMicros()
+          liveness.provesAbsence() && !record.hasDownSinceMicros()
               ? record.toBuilder().setDownSinceMicros(nowMicros).build()
               : record);
     }
@@ -121,12 +131,12 @@ final class NodeRecorder {
               // Of several processes with one name, the recorded one stays, so that the record is
               // stable.
               NodeRecord record = recordsByName.getOrDefault(name, NodeRecord.getDefaultInstance());
-              boolean isRunning = liveness.heartbeatsByIdentity().containsKey(record.getIdentity());
               recordsByName.put(
                   name,
-                  NodeRecord.newBuilder()
-                      .setIdentity(isRunning ? record.getIdentity() : heartbeat.getIdentity())
-                      .build());
+                  createRecord(
+                      liveness
+                          .heartbeatsByIdentity()
+                          .getOrDefault(record.getIdentity(), heartbeat)));
             });
     Collection<NodeRecord> newRecords = recordsByName.values();
     Set<NodeRecord> evictedRecords =

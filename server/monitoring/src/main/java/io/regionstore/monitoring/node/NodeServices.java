@@ -2,6 +2,7 @@ package io.regionstore.monitoring.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.regionstore.coordination.CallerDeadline;
 import io.regionstore.coordination.CoordinatorAdmin;
 import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.coordination.ProcessContext;
@@ -112,9 +113,11 @@ public final class NodeServices {
     transport.serve(
         OperatorMethods.CHECK_NODE_STOP, request -> stopChecker.checkStop(request.getName()));
     var configurationStore = new ConfigurationStore(context.coordinationStore());
-    new SettingsAdmin(configurationStore, configuration).serveMethods(transport);
-    new RateLimitAdmin(configurationStore, ZooKeeperTls.isEnabled()).serveMethods(transport);
-    new UpgradeAdmin(configurationStore, queries::listNodes).serveMethods(transport);
+    Supplier<ConfigurationStore> writerFactory =
+        () -> new ConfigurationStore(CallerDeadline.forCurrentCaller(context).createStore());
+    new SettingsAdmin(writerFactory, configuration).serveMethods(transport);
+    new RateLimitAdmin(writerFactory, ZooKeeperTls.isEnabled()).serveMethods(transport);
+    new UpgradeAdmin(configurationStore, writerFactory, queries::listNodes).serveMethods(transport);
     transport.serve(
         AdminMethods.DECLARE_NODE_LOST,
         AuditLog.wrapHandler(

@@ -7,10 +7,15 @@ import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.protocol.NodeRole;
 import io.regionstore.protocol.NodeRoles;
+import io.regionstore.protocol.NodeStates;
 import io.regionstore.protocol.NodeStopCheck;
 import io.regionstore.protocol.NodeSummary;
 import io.regionstore.protocol.OperatorMethods;
+import io.regionstore.rpc.Address;
+import io.regionstore.rpc.LivenessProbe;
+import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,13 +53,25 @@ final class StopChecker {
             observation ->
                 queries
                     .listNodes()
-                    .thenApply(nodes -> evaluateStop(nodeName, nodes.getNodesList(), observation))
+                    .thenCompose(nodes -> evaluateStop(nodeName, nodes.getNodesList(), observation))
+                    .thenCompose(check -> addSpaceReasons(check, observation.later))
                     .thenCompose(check -> reserveIfAllowed(check, observation.later)));
+  }
+
+  private CompletableFuture<NodeStopCheck> addSpaceReasons(NodeStopCheck check, Liveness liveness) {
+    NodeIdentity target = check.getNode().getIdentity();
+    if (check.getReasonsCount() > 0
+        || NodeStates.hasExited(check)
+        || target.getRole() != NodeRole.FILE_SERVER) {
+      return CompletableFuture.completedFuture(check);
+    }
+    return FileServerSpaceCheck.listReasons(context.transport(), liveness, target.getName())
+        .thenApply(reasons -> check.toBuilder().addAllReasons(reasons).build());
   }
 
   private CompletableFuture<NodeStopCheck> reserveIfAllowed(
       NodeStopCheck check, Liveness liveness) {
-    if (check.getReasonsCount() > 0 || check.getNode().getState() == NodeSummary.State.DOWN) {
+    if (check.getReasonsCount() > 0 || NodeStates.hasExited(check)) {
       return CompletableFuture.completedFuture(check);
     }
     return reservations
@@ -88,17 +105,45 @@ final class StopChecker {
         .getSequenceNumber();
   }
 
-  private NodeStopCheck evaluateStop(
+  private CompletableFuture<NodeStopCheck> evaluateStop(
       String nodeName, List<NodeSummary> nodes, Observation observation) {
     NodeSummary target =
         nodes.stream()
             .filter(node -> node.getIdentity().getName().equals(nodeName))
             .findFirst()
             .orElseThrow(() -> NodeQueries.createUnknownNodeError(nodeName));
-    NodeStopCheck.Builder check = NodeStopCheck.newBuilder().setNode(target);
-    if (target.getState() == NodeSummary.State.DOWN) {
-      return check.build();
+    return mayResume(target)
+        .thenApply(mayResume -> NodeStopCheck.newBuilder().setNode(target).setMayResume(mayResume))
+        .thenApply(
+            check ->
+                NodeStates.hasExited(check)
+                    ? check.build()
+                    : addReasons(check, nodes, observation));
+  }
+
+  /** A node without heartbeats may be paused or cut off, unless its address refuses connections. */
+  private CompletableFuture<Boolean> mayResume(NodeSummary node) {
+    NodeIdentity identity = node.getIdentity();
+    boolean isDown = node.getState() == NodeSummary.State.DOWN;
+    if (!isDown || identity.getAddress().isEmpty()) {
+      return CompletableFuture.completedFuture(isDown);
     }
+    Address address = Address.parse(identity.getAddress());
+    return LivenessProbe.sendProbe(
+            context.transport(),
+            identity.getRole() == NodeRole.COORDINATOR
+                ? CoordinatorSettings.getRpcAddress(address)
+                : address,
+            HeartbeatSender.HEARTBEAT_INTERVAL)
+        .handle(
+            (_, failure) ->
+                failure == null || StoreException.getCode(failure) != ErrorCode.CONNECTION_REFUSED);
+  }
+
+  private NodeStopCheck addReasons(
+      NodeStopCheck.Builder check, List<NodeSummary> nodes, Observation observation) {
+    NodeSummary target = check.getNode();
+    String nodeName = target.getIdentity().getName();
     observation.later.heartbeatsByName().entrySet().stream()
         .filter(entry -> entry.getValue().getIsWarmingUp() && !entry.getKey().equals(nodeName))
         .forEach(entry -> check.addReasons(entry.getKey() + " is warming up"));

@@ -36,28 +36,27 @@ final class StopReservations {
         .read(path)
         .thenCompose(
             stored -> {
-              Optional<String> holderName =
+              Optional<StopReservationRecord> holder =
                   stored
                       .map(
                           it ->
                               StoredMessages.parse(
                                   StopReservationRecord.parser(), it.value(), path))
                       .filter(record -> isActive(record, liveness))
-                      .map(StopReservationRecord::getNodeName)
-                      .filter(name -> !name.equals(node.getName()));
-              if (holderName.isPresent()) {
+                      .filter(record -> !record.getNodeName().equals(node.getName()));
+              Optional<String> holderName = holder.map(StopReservationRecord::getNodeName);
+              if (holder.isPresent() && hasStarted(holder.get())) {
                 return completedFuture(holderName);
               }
-              byte[] value = createRecord(node.getName(), liveness).toByteArray();
+              byte[] value =
+                  createRecord(holderName.orElse(node.getName()), liveness).toByteArray();
               CompletableFuture<Boolean> write =
                   stored.isPresent()
                       ? store.compareAndSet(path, stored.get().version(), value)
                       : store.create(path, value);
               return write.thenCompose(
                   isStored ->
-                      isStored
-                          ? completedFuture(Optional.empty())
-                          : reserveOrFindHolder(node, liveness));
+                      isStored ? completedFuture(holderName) : reserveOrFindHolder(node, liveness));
             });
   }
 
@@ -74,7 +73,13 @@ final class StopReservations {
   private static boolean isActive(StopReservationRecord record, Liveness liveness) {
     NodeHeartbeat heartbeat = liveness.heartbeatsByName().get(record.getNodeName());
     return heartbeat != null
-        && heartbeat.getStartNanos() == record.getStartNanos()
-        && heartbeat.getSequenceNumber() < record.getExpirySequenceNumber();
+        && (!hasStarted(record)
+            || (heartbeat.getStartNanos() == record.getStartNanos()
+                && heartbeat.getSequenceNumber() < record.getExpirySequenceNumber()));
+  }
+
+  /** The time of a node without heartbeats starts at the first check that finds it running. */
+  private static boolean hasStarted(StopReservationRecord record) {
+    return record.getExpirySequenceNumber() > HEARTBEAT_COUNT;
   }
 }

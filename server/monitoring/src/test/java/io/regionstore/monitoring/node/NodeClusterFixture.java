@@ -212,8 +212,12 @@ abstract class NodeClusterFixture {
   }
 
   <Q, R> CompletableFuture<R> callSeed(RpcMethod<Q, R> method, Q request) {
+    return callServer("region-server-1", method, request);
+  }
+
+  <Q, R> CompletableFuture<R> callServer(String nodeName, RpcMethod<Q, R> method, Q request) {
     return clientTransport.call(
-        Simulation.getDefaultAddress("region-server-1"), method, request, Duration.ofSeconds(15));
+        Simulation.getDefaultAddress(nodeName), method, request, Duration.ofSeconds(15));
   }
 
   void removeQuorum() {

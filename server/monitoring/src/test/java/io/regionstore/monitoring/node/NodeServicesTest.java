@@ -183,11 +183,13 @@ class NodeServicesTest extends NodeClusterFixture {
     removeQuorum();
     runForSeconds(5);
     assertThat(await(admin.listNodes()))
-        .filteredOn(node -> node.state().equals("down"))
+        .filteredOn(node -> node.state().equals("unknown"))
         .extracting(NodeInfo::name)
         .containsExactly("file-server-4", "coordinator-1", "coordinator-2");
     assertThat(await(admin.checkCluster()).violations().getFirst())
         .contains("no quorum", "[coordinator-1, coordinator-2]");
+    startNode("coordinator-2");
+    assertThat(getNode("file-server-4").state()).isEqualTo("down");
     assertThatThrownBy(() -> await(admin.declareNodeLost("file-server-4")))
         .hasMessageContaining("must have a quorum");
   }
@@ -225,8 +227,7 @@ class NodeServicesTest extends NodeClusterFixture {
     removeQuorum();
     assertThat(await(admin.listNodes()))
         .hasSizeGreaterThanOrEqualTo(COORDINATORS.size())
-        .allMatch(
-            node -> node.state().equals(node.role().equals("coordinator") ? "down" : "unknown"));
+        .allMatch(node -> node.state().equals("unknown"));
     assertThatThrownBy(() -> await(admin.declareNodeLost("region-server-2")))
         .hasMessageContaining("cannot verify");
   }

@@ -70,6 +70,18 @@ class StopCheckerTest extends NodeClusterFixture {
   }
 
   @Test
+  void refusesStopOfOneOfLastTwoFileServersWithSpace() {
+    for (String name : List.of("file-server-3", "file-server-4")) {
+      disksByName.get(name).setCapacityBytes(disksByName.get(name).getUsedBytes());
+    }
+    runForSeconds(10);
+
+    assertThat(listReasons("file-server-1"))
+        .containsExactly("the other file servers have space in fewer than 2 failure domains");
+    assertThat(listReasons("file-server-3")).isEmpty();
+  }
+
+  @Test
   void ignoresFileServerThatIsDeclaredLost() {
     killNode("file-server-4");
     await(admin.declareNodeLost("file-server-4"));

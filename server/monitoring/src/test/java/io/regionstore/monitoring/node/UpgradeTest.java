@@ -98,6 +98,27 @@ class UpgradeTest extends NodeClusterFixture {
             NEW_LEVEL, OLD_LEVEL, OLD_LEVEL);
   }
 
+  @Test
+  void countsGatewayThatIsDownWithItsLastRelease() {
+    runGatewayOnce();
+    restartNodes(NEW_LEVEL, NODE_NAMES);
+    assertFinalizationIsRefusedFor("gateway-1");
+
+    runGatewayOnce();
+
+    assertThat(await(finalizeUpgrade()).getFeatureLevel()).isEqualTo(NEW_LEVEL);
+  }
+
+  @Test
+  void refusesFinalizationForDownNodeThatNeverRegistered() {
+    killNode("file-server-4");
+    var store = simulation.startProcess("operator").getContext().coordinationStore();
+    await(new ConfigurationStore(store).deleteRelease("file-server-4"));
+    restartNodes(NEW_LEVEL, NODE_NAMES.stream().filter(processesByName::containsKey).toList());
+
+    assertFinalizationIsRefusedFor("file-server-4");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"..", "rack/1", "\u00e9 %2E+"})
   void registersAnyNodeName(String serverName) {
@@ -158,6 +179,13 @@ class UpgradeTest extends NodeClusterFixture {
     assertLevelOfEveryNode(OLD_LEVEL);
     restartNodes(NEW_LEVEL, List.of("region-server-1"));
     assertThat(await(finalizeUpgrade()).getFeatureLevel()).isEqualTo(NEW_LEVEL);
+  }
+
+  private void runGatewayOnce() {
+    startNode("gateway-1");
+    runForSeconds(5);
+    killNode("gateway-1");
+    runForSeconds(5);
   }
 
   private void restartNodes(int level, List<String> nodeNames) {
