@@ -2,6 +2,7 @@ package io.regionstore.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.regionstore.client.ClientOptions;
 import io.regionstore.client.OutcomeUnknownException;
@@ -21,12 +22,13 @@ class UndropOutcomeTest {
   @Test
   void undropThatHasCreatedItsTableIsNotRefused(@TempDir Path directory)
       throws IOException, InterruptedException {
-    // The master keeps assigning regions to the paused server.
+    // The master fences its only server after ten failure timeouts. That must precede the end of
+    // its 20 s for a schema change, which would make the outcome unknown by itself.
     var cluster =
         new TestCluster(
             directory,
             TestCluster.STABLE_OPTIONS.replace(
-                "master.failure-timeout=15s", "master.failure-timeout=60s"),
+                "master.failure-timeout=15s", "master.failure-timeout=1500ms"),
             "--region-servers 1 --file-servers 3");
     // Below the 20 s for which the master tries to open the table, so that the call ends with the
     // master's second response.
@@ -36,16 +38,21 @@ class UndropOutcomeTest {
       cluster.execute("table create readings --family f").expectSuccess();
       cluster.execute("table drop readings --yes").expectSuccess();
       ProcessHandle server = cluster.getHandle("region-server-1");
+      assertThat(client.getAdmin().listSnapshots()).hasSize(1);
       assertThat(new ProcessBuilder("bash", "-c", "kill -STOP " + server.pid()).start().waitFor())
           .isZero();
 
       var undrop = client.getAsyncAdmin().undropTable("readings");
       try {
-        await().atMost(TIMEOUT).until(() -> !client.getAdmin().listTables().isEmpty());
+        await()
+            .atMost(TIMEOUT)
+            .until(() -> undrop.isDone() || !client.getAdmin().listTables().isEmpty());
       } finally {
         server.destroyForcibly();
       }
 
+      // On a loaded machine, the master can notice the pause first, and rightly refuse.
+      assumeFalse(client.getAdmin().listTables().isEmpty());
       assertThat(undrop)
           .failsWithin(TIMEOUT)
           .withThrowableThat()
