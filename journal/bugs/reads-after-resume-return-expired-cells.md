@@ -1,6 +1,6 @@
 # With correct clocks, reads and increments just after a suspend use expired cells
 
-An independent model tester got a cell that had expired 7 hours earlier, for some hundred milliseconds after a resume: 34 of 1,120 gets in a rerun. Without a clock majority, every get returned it. The tester suspected that an increment would continue such a counter.
+An independent model tester got a cell that had expired 7 hours earlier, for some hundred milliseconds after a resume: 34 of 1,120 gets in a rerun. Without a clock majority, every get returned it. The tester suspected that an increment would continue such a counter. On real processes without a majority, an expired counter of 7 became 8.
 
 The cause is that of [the lost puts](puts-after-resume-expire.md), but only timestamps consulted the lag.
 

@@ -1,5 +1,7 @@
 # Proved downtimes and a confirmation replace pending clock steps
 
+[A later design](time-interval.md) replaces the confirmation by age, the proof by a suspend, and most choices under "What cannot be decided".
+
 ## The problem
 
 0.3.0 treated every downtime and step of cluster time as a *pending step* for 24 hours, and kept five lists of them. A rule change in that period got a
