@@ -11,7 +11,7 @@ A process has four TLS stacks: the native transport, gRPC, the JDK's HTTP server
 off the event loop. New content counts after two equal reads and a validation, so a copy in progress or a wrong file changes nothing.
 
 A server rejects the calls of a client connection once that connection's certificate expires. So a renewed client also retires its connections:
-their calls finish, and new calls open new ones.
+their calls finish, and new calls open new ones. A server does so [when the authorities change](../bugs/removed-authority-keeps-server-connections.md).
 
 ## Options
 
@@ -26,5 +26,4 @@ These were compared by reading the libraries' sources and by reasoning. Nothing 
 
 ## Untried
 
-- Closing the open connections of servers whose authority has been removed, as is [done for clients](../measurements/recheck-of-rights-and-limits.md). After a theft the manual asks for a rolling restart.
 - A metric of the earliest expiry among connected clients.

@@ -60,4 +60,3 @@ Refusing every declaration during a growth was rejected: one declaration is safe
 
 - Shrinking from five members to three.
 - Storing the learned list, for a process that restarts when no address in its file is right.
-- Until a process has learned the list of five, a change of rights through it waits for the policy copies of two original members, which are no majority of five. The others follow at their next refresh.

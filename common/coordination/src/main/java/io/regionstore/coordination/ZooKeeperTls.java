@@ -3,6 +3,10 @@ package io.regionstore.coordination;
 import static java.util.Objects.requireNonNull;
 
 import io.regionstore.rpc.Credential;
+import io.regionstore.rpc.PeerConnection;
+import java.net.SocketAddress;
+import java.security.cert.Certificate;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -18,12 +22,34 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Mutual TLS on ZooKeeper's client, quorum and election ports. They trust only the server
- * authority, so a client credential fails the handshake.
+ * authority, so a client credential fails the handshake. A connection closes once its peer's
+ * authority is removed.
  *
  * <p>ZooKeeper reads these options only from system properties, so they apply to the whole JVM.
  */
 public final class ZooKeeperTls {
   private static volatile @Nullable SSLContext context;
+  private static volatile @Nullable Credential serverCredential;
+
+  /** A connection to the client port. The other ports use the sockets of {@link #context}. */
+  private record ClientPortConnection(ServerCnxn connection) implements PeerConnection {
+    @Override
+    public @Nullable SocketAddress getRemoteAddress() {
+      return connection.getRemoteSocketAddress();
+    }
+
+    @Override
+    public boolean isClosed() {
+      return connection.isStale();
+    }
+
+    @Override
+    public void startClose() {
+      connection.close(ServerCnxn.DisconnectReason.FAILED_HANDSHAKE);
+      // The close waits until the peer has read all responses. This drops its requests meanwhile.
+      connection.setInvalid();
+    }
+  }
 
   private ZooKeeperTls() {}
 
@@ -43,12 +69,20 @@ public final class ZooKeeperTls {
 
     @Override
     public Code handleAuthentication(ServerCnxn connection, byte[] authData) {
-      return connection.getClientCertificateChain() == null ? Code.AUTHFAILED : Code.OK;
+      Certificate[] chain = connection.getClientCertificateChain();
+      if (chain == null) {
+        return Code.AUTHFAILED;
+      }
+      requireNonNull(serverCredential)
+          .closeOnAuthorityRemoval(
+              new ClientPortConnection(connection), (X509Certificate) chain[0]);
+      return Code.OK;
     }
   }
 
   /** Must precede the creation of every {@code Coordinator} and {@link ZooKeeperStore}. */
   public static void enableTls(Credential credential) {
+    serverCredential = credential;
     context = credential.buildJdkContext(credential::configureClient);
     for (String prefix : List.of("zookeeper.ssl.", "zookeeper.ssl.quorum.")) {
       Map.of(

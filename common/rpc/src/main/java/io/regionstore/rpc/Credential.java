@@ -99,6 +99,11 @@ public final class Credential {
     reloader.getPeerConnections().addConnection(channel, peerCertificate);
   }
 
+  /** As {@link #closeOnAuthorityRemoval(Channel, X509Certificate)}, for a library's connection. */
+  public void closeOnAuthorityRemoval(PeerConnection connection, X509Certificate peerCertificate) {
+    reloader.getPeerConnections().addConnection(connection, peerCertificate);
+  }
+
   /**
    * Returns the current configuration of a port that accepts only the cluster's servers and
    * clients.
@@ -124,10 +129,13 @@ public final class Credential {
         .endpointIdentificationAlgorithm(null);
   }
 
-  /** As {@link #buildContext}, for a library that uses the JDK's TLS classes. */
+  /**
+   * As {@link #buildContext}, for a library that uses the JDK's TLS classes. The sockets of its
+   * {@code SSLSocketFactory} close once their peer's authority is removed.
+   */
   public SSLContext buildJdkContext(Supplier<SslContextBuilder> configurer) {
     return createReloadingContext(() -> configurer.get().sslProvider(SslProvider.JDK))
-        .createJdkContext();
+        .createJdkContext(reloader.getPeerConnections());
   }
 
   /**
@@ -151,6 +159,10 @@ public final class Credential {
   /** {@code check} throws a {@link StoreException} to reject a reloaded certificate. */
   public void setReloadCheck(Consumer<X509Certificate> check) {
     reloader.setCertificateCheck(check);
+  }
+
+  CredentialContent getContent() {
+    return reloader.getContent();
   }
 
   void requestReload(Executor blockingExecutor) {

@@ -78,6 +78,19 @@ record CredentialContent(
         : Optional.of("the private key does not match the certificate");
   }
 
+  /**
+   * Returns whether an outbound connection that was opened with {@code previous} must be replaced,
+   * because one of its ends is about to lose the other's trust, or has lost it. A client's
+   * connection also ends at the expiry of its certificate, and a server's does not.
+   */
+  boolean outdatesConnectionsOf(CredentialContent previous) {
+    return !serverAuthorities.containsAll(previous.serverAuthorities)
+        || !certificate
+            .getIssuerX500Principal()
+            .equals(previous.certificate.getIssuerX500Principal())
+        || (!certificate.equals(previous.certificate) && !isServerCertificate(certificate));
+  }
+
   private boolean hasMatchingKey() {
     String algorithm =
         switch (privateKey.getAlgorithm()) {

@@ -26,10 +26,14 @@ final class ReloadingSslContext extends SslContext {
     this.contextSupplier = contextSupplier;
   }
 
-  /** The supplied contexts must use the JDK's provider. */
-  SSLContext createJdkContext() {
+  /**
+   * The supplied contexts must use the JDK's provider. The result adds its sockets to {@code
+   * connections}.
+   */
+  SSLContext createJdkContext(PeerConnections connections) {
     SSLContext context = getJdkContext();
-    return new SSLContext(new JdkAdapter(), context.getProvider(), context.getProtocol()) {};
+    return new SSLContext(
+        new JdkAdapter(connections), context.getProvider(), context.getProtocol()) {};
   }
 
   @Override
@@ -68,6 +72,12 @@ final class ReloadingSslContext extends SslContext {
   }
 
   private final class JdkAdapter extends SSLContextSpi {
+    private final PeerConnections connections;
+
+    JdkAdapter(PeerConnections connections) {
+      this.connections = connections;
+    }
+
     @Override
     protected void engineInit(
         KeyManager[] keyManagers, TrustManager[] trustManagers, SecureRandom random) {
@@ -76,7 +86,7 @@ final class ReloadingSslContext extends SslContext {
 
     @Override
     protected SSLSocketFactory engineGetSocketFactory() {
-      return getJdkContext().getSocketFactory();
+      return new TrackingSocketFactory(getJdkContext().getSocketFactory(), connections);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.regionstore.rpc;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.netty.channel.Channel;
@@ -9,7 +10,6 @@ import io.netty.util.concurrent.EventExecutor;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import java.net.InetSocketAddress;
-import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -53,11 +53,11 @@ final class RpcClient {
   /** Includes retired connections, which have no route. */
   private final Set<ClientConnection> connections = new LinkedHashSet<>();
 
-  /** Opened with an earlier certificate, whose expiry would make the server reject their calls. */
+  /** See {@link CredentialContent#outdatesConnectionsOf}. */
   private final Set<ClientConnection> outdatedConnections = new LinkedHashSet<>();
 
   private @Nullable ClientTls tls;
-  private @Nullable X509Certificate lastCertificate;
+  private @Nullable CredentialContent lastContent;
   private boolean isClosed;
 
   RpcClient(Sockets sockets, EventLoop loop, Executor resolverExecutor, int maxConnectionCount) {
@@ -82,7 +82,7 @@ final class RpcClient {
 
   void enableTls(ClientTls tls) {
     this.tls = tls;
-    lastCertificate = tls.getCredential().getCertificate();
+    lastContent = tls.getCredential().getContent();
   }
 
   <Q, R> CompletableFuture<R> sendCall(
@@ -120,18 +120,17 @@ final class RpcClient {
     List.copyOf(connections).forEach(ClientConnection::closeIfIdle);
   }
 
-  /** Only a client's connections are replaced: a server's outlive their certificate. */
   void refreshCredential() {
     if (tls == null) {
       return;
     }
     Credential credential = tls.getCredential();
     credential.requestReload(resolverExecutor);
-    X509Certificate certificate = credential.getCertificate();
-    if (!certificate.equals(lastCertificate) && !tls.hasServerCredential()) {
+    CredentialContent content = credential.getContent();
+    if (content.outdatesConnectionsOf(requireNonNull(lastContent))) {
       outdatedConnections.addAll(connections);
     }
-    lastCertificate = certificate;
+    lastContent = content;
     outdatedConnections.removeIf(ClientConnection::tryRetire);
   }
 

@@ -16,10 +16,7 @@ record ServerTls(
   CallGuard admitPeer(Channel channel) throws SSLPeerUnverifiedException {
     SslHandler handler = requireNonNull(channel.pipeline().get(SslHandler.class));
     var certificate = (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
-    // A renewed server keeps its connections, so a close would fail the cluster's own calls.
-    if (!credential.isServerCertificate(certificate)) {
-      credential.closeOnAuthorityRemoval(channel, certificate);
-    }
+    credential.closeOnAuthorityRemoval(channel, certificate);
     return guardFactory.apply(certificate);
   }
 }

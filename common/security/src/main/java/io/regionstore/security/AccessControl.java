@@ -96,12 +96,37 @@ public final class AccessControl {
   /**
    * Precedes the check of a call that requires {@code right} on all tables and must work without a
    * quorum. It refreshes the policy. If that is slow, it reads the coordinators' copies, and fails
-   * with {@code UNAVAILABLE} if one lacks the right, since that copy may be the outdated one.
+   * with {@code UNAVAILABLE} if one lacks the right, since that copy may be the outdated one. A
+   * coordinator that has lost its disk counts with this process's policy, because its wait for
+   * another one may have to be ended by a declaration.
    *
    * @return false if neither source responded within {@code timeout}, so that a revocation may be
    *     unknown
    */
   public CompletableFuture<Boolean> checkRevocation(Caller caller, Right right, Duration timeout) {
+    return checkRevocation(caller, right, timeout, /* countsEmptyDisks= */ true);
+  }
+
+  /**
+   * As {@link #checkRevocation}, for a call that returns user data. It fails with {@code
+   * UNAVAILABLE} whenever a revocation may be unknown.
+   */
+  public CompletableFuture<Void> verifyRight(Caller caller, Right right, Duration timeout) {
+    return checkRevocation(caller, right, timeout, /* countsEmptyDisks= */ false)
+        .thenAccept(AccessControl::checkVerified);
+  }
+
+  /** {@code isVerified} is a result of {@link #checkRevocation}. */
+  static void checkVerified(boolean isVerified) {
+    if (!isVerified) {
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE,
+          "no majority of the coordinators responds, so the client's rights cannot be verified: start them, or use a server credential");
+    }
+  }
+
+  private CompletableFuture<Boolean> checkRevocation(
+      Caller caller, Right right, Duration timeout, boolean countsEmptyDisks) {
     if (!(caller instanceof Caller.Client client)) {
       return CompletableFuture.completedFuture(true);
     }
@@ -117,11 +142,16 @@ public final class AccessControl {
                         _ ->
                             read.state() == Future.State.SUCCESS
                                 ? CompletableFuture.completedFuture(true)
-                                : checkCopies(client.getName(), right, timeout.minus(copyDelay))));
+                                : checkCopies(
+                                    client.getName(),
+                                    right,
+                                    timeout.minus(copyDelay),
+                                    countsEmptyDisks)));
     return read.thenApply(_ -> true).exceptionallyCompose(_ -> copyCheck);
   }
 
-  private CompletableFuture<Boolean> checkCopies(String clientName, Right right, Duration timeout) {
+  private CompletableFuture<Boolean> checkCopies(
+      String clientName, Right right, Duration timeout, boolean countsEmptyDisks) {
     Snapshot current = snapshot;
     if (current == null || copyTransport == null) {
       // Without a snapshot, getRecoveryRights uses the copies itself.
@@ -130,7 +160,7 @@ public final class AccessControl {
     return PolicyCopies.fetchUnrevokedGrants(
             copyTransport,
             settings.get(CoordinatorSettings.COORDINATORS),
-            current.policy(),
+            countsEmptyDisks ? current.policy() : null,
             timeout)
         .thenApply(
             grants -> {
@@ -156,9 +186,21 @@ public final class AccessControl {
   public void servePolicyCopy(Transport transport, Path dataDirectory) {
     var copies = new PolicyCopies(environment, dataDirectory);
     localCopies = copies;
-    transport.serve(PolicyCopies.GET_POLICY_COPY, _ -> copies.readCopy());
     transport.serve(
-        PolicyCopies.REFRESH_POLICY_COPY, _ -> reader.readPolicy().thenCompose(copies::awaitCopy));
+        PolicyCopies.GET_POLICY_COPY, _ -> copies.readCopy().thenApply(this::addCoordinatorCount));
+    transport.serve(
+        PolicyCopies.REFRESH_POLICY_COPY,
+        _ ->
+            reader
+                .readPolicy()
+                .thenCompose(copies::awaitCopy)
+                .thenApply(this::addCoordinatorCount));
+  }
+
+  private Policy addCoordinatorCount(Policy copy) {
+    return copy.toBuilder()
+        .setCoordinatorCount(settings.get(CoordinatorSettings.COORDINATORS).size())
+        .build();
   }
 
   /** Reads the coordinators' copies until the policy itself has been read. Called on the loop. */

@@ -65,7 +65,9 @@ final class ClientGuard implements CallGuard {
     void checkRequest(ClientGuard guard, ClientRights rights, Q request);
   }
 
-  private static final Map<Integer, Rule<?>> RULES_BY_METHOD_ID =
+  private record MethodRule(String methodName, Rule<?> rule) {}
+
+  private static final Map<Integer, MethodRule> RULES_BY_METHOD_ID =
       Map.ofEntries(
           defineRule(DataMethods.GET_CLUSTER_INFO, (_, _, _) -> {}),
           requireVisible(DataMethods.LOCATE, LocateRequest::getTableName),
@@ -157,41 +159,23 @@ final class ClientGuard implements CallGuard {
           AdminMethods.DECLARE_NODE_LOST.id());
 
   /**
-   * The methods whose handlers write the {@link AuditLog}. A denied call reaches no handler. The
-   * lookups are here because a command ends at their denial.
+   * The methods that carry rows or files. A denial of any other method is in the {@link AuditLog},
+   * because a command can end at the denial of a lookup.
    */
-  private static final Map<Integer, String> AUDITED_NAMES_BY_METHOD_ID =
+  private static final Set<Integer> UNAUDITED_METHOD_IDS =
       Stream.<RpcMethod<?, ?>>of(
-              DataMethods.LOCATE,
-              AdminMethods.DESCRIBE_TABLE,
-              AdminMethods.LIST_SNAPSHOTS,
-              DataMethods.DELETE_RANGE,
-              AdminMethods.CREATE_TABLE,
-              AdminMethods.ALTER_TABLE,
-              AdminMethods.DROP_TABLE,
-              AdminMethods.FLUSH_TABLE,
-              AdminMethods.COMPACT_TABLE,
-              AdminMethods.SPLIT_REGION,
-              AdminMethods.MOVE_REGION,
-              AdminMethods.MERGE_REGIONS,
-              AdminMethods.CONFIRM_CLOCK,
-              AdminMethods.CREATE_SNAPSHOT,
-              AdminMethods.CLONE_SNAPSHOT,
-              AdminMethods.DROP_SNAPSHOT,
-              AdminMethods.DECLARE_NODE_LOST,
-              OperatorMethods.FINALIZE_UPGRADE,
-              OperatorMethods.CHANGE_SETTINGS,
-              OperatorMethods.CHANGE_RATE_LIMIT,
-              BackupMethods.BEGIN_BACKUP,
-              BackupMethods.BEGIN_RESTORE,
-              BackupMethods.START_JOB,
-              BackupMethods.CANCEL_JOB,
-              ReplicationMethods.ADD_REPLICA,
-              ReplicationMethods.CREATE_REPLICA,
-              ReplicationMethods.PROMOTE_REPLICA,
-              ReplicationMethods.DROP_REPLICATION,
-              PolicyMethods.CHANGE_POLICY)
-          .collect(Collectors.toUnmodifiableMap(RpcMethod::id, RpcMethod::name));
+              DataMethods.GET,
+              DataMethods.SCAN,
+              DataMethods.MULTI_SCAN,
+              DataMethods.READ_CHANGES,
+              DataMethods.WRITE,
+              DataMethods.LOAD,
+              DataMethods.UPDATE,
+              DataMethods.REPORT_COMPLETED_OPERATIONS,
+              BackupMethods.APPEND_RESTORE_FILE,
+              ReplicationMethods.REPORT_REPLICA)
+          .map(RpcMethod::id)
+          .collect(Collectors.toUnmodifiableSet());
 
   private static final Duration POLICY_READ_TIMEOUT = Duration.ofSeconds(2);
 
@@ -259,22 +243,14 @@ final class ClientGuard implements CallGuard {
     if (methodId == DataMethods.GET_CLUSTER_INFO.id()) {
       return Futures.awaitEnd(accessControl.refreshForRequest(RECOVERY_READ_TIMEOUT));
     }
+    // A declaration can lose data, so it never runs under grants that may be revoked.
     return methodId == AdminMethods.DECLARE_NODE_LOST.id()
         ? accessControl
             .checkRevocation(client, Right.ADMIN, POLICY_READ_TIMEOUT)
-            .thenAccept(ClientGuard::checkVerified)
+            .thenAccept(AccessControl::checkVerified)
         : accessControl
             .checkRevocation(client, Right.ADMIN, RECOVERY_READ_TIMEOUT)
             .thenRun(() -> {});
-  }
-
-  /** A declaration can lose data, so it never runs under grants that may be revoked. */
-  private static void checkVerified(boolean isVerified) {
-    if (!isVerified) {
-      throw new StoreException(
-          ErrorCode.UNAVAILABLE,
-          "no majority of the coordinators responds, so the client's rights cannot be verified: start them, or use a server credential");
-    }
   }
 
   /**
@@ -298,10 +274,14 @@ final class ClientGuard implements CallGuard {
 
   @Override
   public void recordDenial(String callerDescription, int methodId, ErrorCode errorCode) {
-    String methodName = AUDITED_NAMES_BY_METHOD_ID.get(methodId);
-    if (methodName != null && errorCode != ErrorCode.UNAVAILABLE) {
-      AuditLog.logFailure(callerDescription, methodName, errorCode);
+    MethodRule methodRule = RULES_BY_METHOD_ID.get(methodId);
+    if (methodRule != null && isAuditedDenial(methodId, errorCode)) {
+      AuditLog.logFailure(callerDescription, methodRule.methodName(), errorCode);
     }
+  }
+
+  private static boolean isAuditedDenial(int methodId, ErrorCode errorCode) {
+    return errorCode != ErrorCode.UNAVAILABLE && !UNAUDITED_METHOD_IDS.contains(methodId);
   }
 
   @Override
@@ -312,15 +292,14 @@ final class ClientGuard implements CallGuard {
     ClientRights rights;
     try {
       rights = getRights(method.id());
-      ((Rule<Q>) requireNonNull(RULES_BY_METHOD_ID.get(method.id())))
+      ((Rule<Q>) requireNonNull(RULES_BY_METHOD_ID.get(method.id())).rule())
           .checkRequest(this, rights, request);
     } catch (StoreException failure) {
       String caller = CurrentCaller.getCaller().description();
       return qualifyDenial(method.id(), failure, isPolicyUnchanged)
           .thenCompose(
               denial -> {
-                if (AUDITED_NAMES_BY_METHOD_ID.containsKey(method.id())
-                    && denial.getCode() != ErrorCode.UNAVAILABLE) {
+                if (isAuditedDenial(method.id(), denial.getCode())) {
                   logDenial(caller, method, (Message) request, denial);
                 }
                 return CompletableFuture.failedFuture(denial);
@@ -416,7 +395,7 @@ final class ClientGuard implements CallGuard {
     }
   }
 
-  private static <Q> Map.Entry<Integer, Rule<?>> requireById(
+  private static <Q> Map.Entry<Integer, MethodRule> requireById(
       RpcMethod<Q, ?> method, ToLongFunction<Q> tableIdGetter, Right... requiredRights) {
     return defineRule(
         method,
@@ -427,20 +406,21 @@ final class ClientGuard implements CallGuard {
         });
   }
 
-  private static <Q> Map.Entry<Integer, Rule<?>> requireVisible(
+  private static <Q> Map.Entry<Integer, MethodRule> requireVisible(
       RpcMethod<Q, ?> method, Function<Q, String> tableNameGetter) {
     return defineRule(
         method, (_, rights, request) -> rights.checkVisible(tableNameGetter.apply(request)));
   }
 
-  private static <Q> Map.Entry<Integer, Rule<?>> requireAdmin(
+  private static <Q> Map.Entry<Integer, MethodRule> requireAdmin(
       RpcMethod<Q, ?> method, Function<Q, String> tableNameGetter) {
     return defineRule(
         method,
         (_, rights, request) -> rights.checkRight(Right.ADMIN, tableNameGetter.apply(request)));
   }
 
-  private static <Q> Map.Entry<Integer, Rule<?>> defineRule(RpcMethod<Q, ?> method, Rule<Q> rule) {
-    return Map.entry(method.id(), rule);
+  private static <Q> Map.Entry<Integer, MethodRule> defineRule(
+      RpcMethod<Q, ?> method, Rule<Q> rule) {
+    return Map.entry(method.id(), new MethodRule(method.name(), rule));
   }
 }

@@ -79,11 +79,13 @@ final class PolicyCopies {
 
   /**
    * As {@link #fetchCommonGrants}, within {@code timeout}. A coordinator that has lost its disk
-   * counts with {@code lastPolicy}, because its wait for another one may have to be ended by a
-   * declaration.
+   * counts with {@code emptyDiskPolicy}, if that is not null.
    */
   static CompletableFuture<Optional<Policy>> fetchUnrevokedGrants(
-      Transport transport, List<Address> coordinators, Policy lastPolicy, Duration timeout) {
+      Transport transport,
+      List<Address> coordinators,
+      @Nullable Policy emptyDiskPolicy,
+      Duration timeout) {
     return callCoordinators(
         coordinators,
         address ->
@@ -91,8 +93,9 @@ final class PolicyCopies {
                 .call(address, GET_POLICY_COPY, Empty.getDefaultInstance(), timeout)
                 .exceptionallyCompose(
                     failure ->
-                        StoreException.getCode(failure) == ErrorCode.NOT_FOUND
-                            ? CompletableFuture.completedFuture(lastPolicy)
+                        emptyDiskPolicy != null
+                                && StoreException.getCode(failure) == ErrorCode.NOT_FOUND
+                            ? CompletableFuture.completedFuture(emptyDiskPolicy)
                             : CompletableFuture.failedFuture(failure)));
   }
 
@@ -126,9 +129,18 @@ final class PolicyCopies {
     return Futures.awaitEnd(Futures.awaitAll(calls))
         .thenApply(
             _ ->
-                copies.size() > coordinators.size() / 2
+                isMajority(copies, coordinators.size())
                     ? copies.stream().reduce(Policies::intersectPolicies)
                     : Optional.empty());
+  }
+
+  /** After a growth, a majority of the caller's shorter list can be a minority. */
+  private static boolean isMajority(List<Policy> copies, int knownCoordinatorCount) {
+    int coordinatorCount =
+        copies.stream()
+            .mapToInt(Policy::getCoordinatorCount)
+            .reduce(knownCoordinatorCount, Math::max);
+    return copies.size() > coordinatorCount / 2;
   }
 
   /** Starts to replace an outdated file, unless a write is running. Called after each refresh. */

@@ -59,17 +59,20 @@ public final class PolicyService {
   }
 
   private CompletableFuture<Void> awaitEnforcement() {
-    List<Address> coordinators = context.settings().get(CoordinatorSettings.COORDINATORS);
     return Futures.awaitAll(
-            List.of(
-                retryStep(this::propagatePolicy),
-                retryStep(() -> PolicyCopies.refreshMajority(context.transport(), coordinators))))
+            List.of(retryStep(this::propagatePolicy), retryStep(this::refreshCopies)))
         .exceptionallyCompose(
             failure ->
                 Futures.fail(
                     ErrorCode.OUTCOME_UNKNOWN,
                     "the rights are stored, but may not be enforced everywhere, so repeat the command: "
                         + Futures.unwrap(failure).getMessage()));
+  }
+
+  /** Each attempt uses the current list, which grows soon after that of the coordinators. */
+  private CompletableFuture<Void> refreshCopies() {
+    return PolicyCopies.refreshMajority(
+        context.transport(), context.settings().get(CoordinatorSettings.COORDINATORS));
   }
 
   private CompletableFuture<Empty> propagatePolicy() {

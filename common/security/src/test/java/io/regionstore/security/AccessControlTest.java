@@ -272,6 +272,37 @@ class AccessControlTest {
     coordinator.transport().serve(PolicyCopies.GET_POLICY_COPY, _ -> copies.readCopy());
 
     assertThat(findDeclarationDenial()).isNull();
+    assertThatThrownBy(this::verifyAdminRight).hasMessageContaining("cannot be verified");
+  }
+
+  @Test
+  void userDataRequiresMajorityOfPolicyCopies() {
+    Policy adminPolicy = grantAdminRightAndStallSession();
+    servePolicyCopy("first:1", adminPolicy);
+    assertThatThrownBy(this::verifyAdminRight).hasMessageContaining("cannot be verified");
+
+    servePolicyCopy("second:1", adminPolicy);
+    verifyAdminRight();
+  }
+
+  @Test
+  void twoOfThreeKnownCoordinatorsAreNoMajorityAfterGrowth(@TempDir Path root) {
+    grantRight(ALL_TABLES, Right.ADMIN);
+    Supplier<CompletableFuture<Void>> refresh =
+        () ->
+            PolicyCopies.refreshMajority(
+                context.transport(), context.settings().get(CoordinatorSettings.COORDINATORS));
+    startCoordinatorOfFive("first:1", root.resolve("first"));
+    startCoordinatorOfFive("second:1", root.resolve("second"));
+    assertThatThrownBy(() -> awaitOnLoop(refresh)).hasMessageContaining("no majority");
+
+    accessControl.startFetchingPolicyCopies(context.transport());
+    simulation.getCoordination().setAvailable(false);
+    assertThatThrownBy(this::verifyAdminRight).hasMessageContaining("cannot be verified");
+
+    simulation.getCoordination().setAvailable(true);
+    startCoordinatorOfFive("third:1", root.resolve("third"));
+    awaitOnLoop(refresh);
   }
 
   @Test
@@ -388,6 +419,25 @@ class AccessControlTest {
             CoordinatorSettings.getRpcAddress(Address.parse(coordinatorAddress)),
             context.settings())
         .getContext();
+  }
+
+  private void startCoordinatorOfFive(String coordinatorAddress, Path dataDirectory) {
+    ProcessContext coordinator = startCoordinator(coordinatorAddress);
+    var coordinatorControl =
+        new AccessControl(
+            coordinator.environment(),
+            new Settings(Map.of("coordinators", "first:1,second:1,third:1,fourth:1,fifth:1")),
+            accessControl.getCredential(),
+            coordinator.coordinationStore());
+    coordinatorControl.servePolicyCopy(coordinator.transport(), dataDirectory);
+    coordinator.environment().getEventLoop().execute(coordinatorControl::start);
+    simulation.runFor(Duration.ofSeconds(5));
+  }
+
+  private void verifyAdminRight() {
+    var caller = new Caller.Client(accessControl, guard.getIdentity());
+    simulation.await(
+        accessControl.verifyRight(caller, Right.ADMIN, Duration.ofSeconds(1)), TIMEOUT);
   }
 
   private void servePolicyCopy(String coordinatorAddress, Policy policy) {

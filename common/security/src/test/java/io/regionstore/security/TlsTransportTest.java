@@ -40,7 +40,6 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -206,25 +205,35 @@ class TlsTransportTest {
         .hasNoCause();
   }
 
-  @Test
-  void replacesOpenConnectionAfterRenewalOfClient() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesOpenConnectionAfterRenewalOfClientOrSwitchOfServer(boolean isServer)
+      throws IOException {
+    var replacement = new AuthorityReplacement(directory);
+    replacement.prepareReplacement();
     var peerCertificate = new AtomicReference<X509Certificate>();
     NettyRuntime server = createRuntime();
     Address address = LocalPorts.reserveAddress();
     server.getTransport().serve(ECHO, CompletableFuture::completedFuture);
     server.listenWithTls(
         address,
-        serverCredential,
+        loadCopy(directory.getServerDirectory(HOST)),
         certificate -> {
           peerCertificate.set(certificate);
           return CallGuard.UNRESTRICTED;
         });
     NettyRuntime client = createRuntime();
-    client.callWithTls(clientCredential);
+    Path callerDirectory =
+        isServer ? directory.getServerDirectory(HOST) : directory.getClientDirectory("admin");
+    client.callWithTls(Credential.load(callerDirectory));
     sendEcho(client, address, "before");
 
-    X509Certificate expected =
-        Credential.load(directory.issueClient("admin", VALIDITY)).getCertificate();
+    if (isServer) {
+      replacement.switchAuthorities();
+    } else {
+      directory.issueClient("admin", VALIDITY);
+    }
+    X509Certificate expected = Credential.load(callerDirectory).getCertificate();
 
     await()
         .atMost(Duration.ofMinutes(1))
@@ -318,17 +327,25 @@ class TlsTransportTest {
   }
 
   @Test
-  @Tag("expected-failure")
   void closesConnectionOfServerWhoseAuthorityIsRemoved() throws IOException {
     Address server = startServer(serverCredential);
-    NettyRuntime oldClient = connectWithCopy(directory.getClientDirectory("admin"), server);
     NettyRuntime oldServer = connectWithCopy(directory.getServerDirectory(HOST), server);
 
     replaceAuthorities();
-    awaitRejection(oldClient, server);
 
-    Throwable failure = catchThrowable(() -> sendEcho(oldServer, server, "after"));
-    assertThatThrownBy(() -> assertThat(failure).isNotNull()).isInstanceOf(AssertionError.class);
+    awaitRejection(oldServer, server);
+  }
+
+  @Test
+  void leavesServerWhoseAuthorityIsRemoved() throws IOException {
+    Address oldServer = startServer(loadCopy(directory.getServerDirectory(HOST)));
+    NettyRuntime caller = createRuntime();
+    caller.callWithTls(serverCredential);
+    sendEcho(caller, oldServer, "before");
+
+    replaceAuthorities();
+
+    awaitRejection(caller, oldServer);
   }
 
   @Test
@@ -387,16 +404,20 @@ class TlsTransportTest {
   }
 
   /** No replacement renews the copy of {@code credentialDirectory}. */
-  private NettyRuntime connectWithCopy(Path credentialDirectory, Address server)
-      throws IOException {
+  private Credential loadCopy(Path credentialDirectory) throws IOException {
     Path copyDirectory = Files.createTempDirectory(root, "credential");
     try (Stream<Path> files = Files.list(credentialDirectory)) {
       for (Path file : files.toList()) {
         Files.copy(file, copyDirectory.resolve(file.getFileName()));
       }
     }
+    return Credential.load(copyDirectory);
+  }
+
+  private NettyRuntime connectWithCopy(Path credentialDirectory, Address server)
+      throws IOException {
     NettyRuntime runtime = createRuntime();
-    runtime.callWithTls(Credential.load(copyDirectory));
+    runtime.callWithTls(loadCopy(credentialDirectory));
     sendEcho(runtime, server, "before");
     return runtime;
   }
@@ -412,6 +433,7 @@ class TlsTransportTest {
 
   private static void awaitRejection(NettyRuntime client, Address server) {
     await()
+        .atMost(Duration.ofMinutes(1))
         .untilAsserted(
             () ->
                 assertThatThrownBy(() -> sendEcho(client, server, "after"))

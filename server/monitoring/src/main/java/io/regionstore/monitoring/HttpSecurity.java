@@ -64,13 +64,15 @@ final class HttpSecurity {
         return Optional.of(Response.ofText(401, "the certificate's authority has been removed"));
       }
       Caller caller = accessControl.identifyCaller(certificate);
-      // No change of rights waits for this port. Without a majority of the coordinators, the last
-      // policy applies.
-      boolean isMetrics = sensitivity == Sensitivity.METRICS;
-      Right right = isMetrics ? Right.READ : Right.ADMIN;
-      accessControl.checkRevocation(caller, right, POLICY_READ_TIMEOUT).join();
-      (isMetrics ? caller.getRecoveryRights() : caller.getRights())
-          .checkRight(right, ClientRights.ALL_TABLES);
+      // No change of rights waits for this port, so each request looks for a revocation.
+      if (sensitivity == Sensitivity.METRICS) {
+        // They have no user data. Without a majority of the coordinators, the last policy applies.
+        accessControl.checkRevocation(caller, Right.READ, POLICY_READ_TIMEOUT).join();
+        caller.getRecoveryRights().checkRight(Right.READ, ClientRights.ALL_TABLES);
+      } else {
+        accessControl.verifyRight(caller, Right.ADMIN, POLICY_READ_TIMEOUT).join();
+        caller.getRights().checkRight(Right.ADMIN, ClientRights.ALL_TABLES);
+      }
       return Optional.empty();
     } catch (SSLPeerUnverifiedException noCertificate) {
       return Optional.of(Response.ofText(401, "this path requires a client certificate"));

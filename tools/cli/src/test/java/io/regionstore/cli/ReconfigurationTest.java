@@ -2,6 +2,7 @@ package io.regionstore.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,10 +12,14 @@ import io.grpc.Channel;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.Table;
 import io.regionstore.launcher.ProcessStatus;
+import io.regionstore.launcher.Role;
 import io.regionstore.launcher.Signal;
+import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Credential;
 import io.regionstore.runtime.Feature;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -30,6 +35,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -190,12 +197,14 @@ class ReconfigurationTest {
                   .handle((response, _) -> response != null && response.statusCode() == 200)
                   .join();
       assertThat(canReadMetrics.call()).isTrue();
+      List<SSLSocket> oldServerSockets = connectToZooKeeper();
       // Neither of these two clients reloads its files.
       cluster.callGateway(
           "admin",
           channel -> {
             for (String step : List.of("prepare", "switch", "finish")) {
               assertListsTables(channel);
+              assertThat(oldServerSockets).allMatch(ReconfigurationTest::isOpen);
               runReplacementStep(step);
             }
             await()
@@ -205,6 +214,9 @@ class ReconfigurationTest {
                             .hasMessageStartingWith("UNAVAILABLE"));
           });
       assertThat(canReadMetrics.call()).isFalse();
+      await()
+          .atMost(SecureTestCluster.TIMEOUT)
+          .untilAsserted(() -> assertThat(oldServerSockets).noneMatch(ReconfigurationTest::isOpen));
     }
 
     assertThat(listPids()).isEqualTo(expectedPids);
@@ -221,6 +233,32 @@ class ReconfigurationTest {
       cluster.getProcesses().startProcess(name);
       execute("node check-stop --wait 3m " + name.replace('1', '2')).expectSuccess();
     }
+  }
+
+  /** Returns connections with a server's credential to a client port and an election port. */
+  private static List<SSLSocket> connectToZooKeeper() throws IOException {
+    Credential credential = Credential.load(cluster.getServerDirectory());
+    SSLSocketFactory factory =
+        credential.buildJdkContext(credential::configureClient).getSocketFactory();
+    Address address = cluster.getAddresses(Role.COORDINATOR).getFirst();
+    var clientSocket = (SSLSocket) factory.createSocket(address.host(), address.port());
+    clientSocket.startHandshake();
+    var electionSocket = (SSLSocket) factory.createSocket(address.host(), address.port() + 2);
+    // The election port keeps the connection of a peer with a higher server id.
+    new DataOutputStream(electionSocket.getOutputStream()).writeLong(Long.MAX_VALUE - 1);
+    return List.of(clientSocket, electionSocket);
+  }
+
+  /** Closes {@code socket} if its peer has closed it. */
+  private static boolean isOpen(SSLSocket socket) {
+    Throwable failure =
+        catchThrowable(
+            () -> {
+              socket.setSoTimeout(100);
+              socket.getInputStream().readAllBytes();
+              socket.close();
+            });
+    return failure instanceof SocketTimeoutException;
   }
 
   private static void runReplacementStep(String step) {

@@ -360,6 +360,9 @@ class SecureClusterTest {
 
     cluster.executeAs("denied", "table undrop shared").expectError(1, "lacks the admin right");
     cluster.executeAs("denied", "delete-range private --all").expectError(1, "has no right");
+    for (String commandLine : List.of("clock confirm --yes", "node check-stop master-1", "check")) {
+      cluster.executeAs("denied", commandLine).expectError(1, "lacks the admin right");
+    }
     cluster.executeAs("denied", "table flush shared").expectError(1, "lacks the admin right");
     cluster.callGateway(
         "denied",
@@ -393,6 +396,9 @@ class SecureClusterTest {
             "requests FlushTable table_name: \"shared\"",
             "failed in ListSnapshots with PERMISSION_DENIED",
             "requests Locate table_name: \"private\"",
+            "failed in GetClockStatus with PERMISSION_DENIED",
+            "failed in CheckNodeStop with PERMISSION_DENIED",
+            "failed in Check with PERMISSION_DENIED",
             "failed in FlushTable with PERMISSION_DENIED",
             "/DeleteTable name: ",
             "/DeleteTable with PERMISSION_DENIED",

@@ -111,7 +111,9 @@ public final class NodeServices {
     transport.serve(AdminMethods.LIST_NODE_WAITS, _ -> queries.listWaits());
     var stopChecker = new StopChecker(context, queries);
     transport.serve(
-        OperatorMethods.CHECK_NODE_STOP, request -> stopChecker.checkStop(request.getName()));
+        OperatorMethods.CHECK_NODE_STOP,
+        AuditLog.wrapHandler(
+            OperatorMethods.CHECK_NODE_STOP, request -> stopChecker.checkStop(request.getName())));
     var configurationStore = new ConfigurationStore(context.coordinationStore());
     Supplier<ConfigurationStore> writerFactory =
         () -> new ConfigurationStore(CallerDeadline.forCurrentCaller(context).createStore());
