@@ -137,7 +137,7 @@ public final class ReplicationAdmin {
     long position = monitor.findCompletePosition(schema.getTableId(), schema.getReplicaSource());
     checkArgument(
         allowsIncomplete || position > 0,
-        "the copy of table '%s' has not ended, so it may lack rows of any age: wait, or pass --allow-incomplete"
+        "the copy or the schema change of table '%s' has not ended, so it may lack rows of any age: wait, or pass --allow-incomplete"
             .formatted(schema.getName()));
     return position;
   }

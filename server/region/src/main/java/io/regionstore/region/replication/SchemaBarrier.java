@@ -17,10 +17,12 @@ import java.util.Optional;
  *
  * @param prefix the part of the page before that point
  * @param requirement what the rest of the page needs
- * @param precedesCopy whether copied rows follow, so that the range has not applied the writes that
- *     preceded the change
+ * @param skipsEarlierWrites whether the range may still lack writes that preceded the change of the
+ *     schema, so that its rows are incomplete under the new one. They follow in a copy or, in a
+ *     region that has merged, from a server that adopted the change later
  */
-record SchemaBarrier(ChangeStreamPage prefix, SchemaProgress requirement, boolean precedesCopy) {
+record SchemaBarrier(
+    ChangeStreamPage prefix, SchemaProgress requirement, boolean skipsEarlierWrites) {
   static Optional<SchemaBarrier> findInPage(ChangeStreamPage page, TableSchema replicaSchema) {
     TableSchema sourceSchema = page.schema().getMessage();
     SchemaProgress newest = describeSchema(sourceSchema).toBuilder().clearSchemaVersion().build();
@@ -40,14 +42,18 @@ record SchemaBarrier(ChangeStreamPage prefix, SchemaProgress requirement, boolea
         prefix
             .getCursorBuilder()
             .setNextChangeKey(ChangeKeys.createKey(changes.getPosition(), changes.copyKey()));
+        boolean mayInterleave =
+            page.result().getHasMerged()
+                && requirement.getRetentionVersion() > replicaSchema.getRetiredRulesCount();
         boolean isCopyOfSource =
             sourceSchema.hasReplicaSource()
                 && changes.getSourcePosition() == PackedChanges.NO_SOURCE_POSITION;
-        return Optional.of(createBarrier(page, prefix, requirement, isCopying || isCopyOfSource));
+        return Optional.of(
+            createBarrier(page, prefix, requirement, isCopying || isCopyOfSource || mayInterleave));
       }
     }
     return isCopying && page.result().getIsCaughtUp()
-        ? Optional.of(createBarrier(page, prefix, newest, /* precedesCopy= */ true))
+        ? Optional.of(createBarrier(page, prefix, newest, /* skipsEarlierWrites= */ true))
         : Optional.empty();
   }
 
@@ -64,11 +70,11 @@ record SchemaBarrier(ChangeStreamPage prefix, SchemaProgress requirement, boolea
       ChangeStreamPage page,
       ChangeResult.Builder prefix,
       SchemaProgress requirement,
-      boolean precedesCopy) {
+      boolean skipsEarlierWrites) {
     return new SchemaBarrier(
         new ChangeStreamPage(page.queryCursor(), prefix.build(), page.schema(), page.wasAlone()),
         requirement,
-        precedesCopy);
+        skipsEarlierWrites);
   }
 
   private static SchemaProgress findRequirement(PackedChanges change) {

@@ -277,7 +277,7 @@ final class SegmentFollower {
             .filter(oldest -> !oldest.isReachedBy(next))
             .or(() -> certificate.filter(newest -> !newest.isReachedBy(next)));
     barrier.ifPresent(reached -> advanceSchemaProgress(next, reached.requirement()));
-    if (barrier.filter(SchemaBarrier::precedesCopy).isPresent()
+    if (barrier.filter(SchemaBarrier::skipsEarlierWrites).isPresent()
         || (result.hasOriginProgress() && result.getOriginProgress().getCompletePosition() == 0)) {
       next.clearCompletePosition();
     }

@@ -207,6 +207,7 @@ public final class ChangeReadHandler {
               .setRegionId(region.getId())
               .setHeadPosition(watermark)
               .setIsHeadComplete(isHeadVisible)
+              .setHasMerged(region.getRecord().getMergeParentIdsCount() > 0)
               .getCursorBuilder()
               .mergeFrom(cursor)
               .setEndKey(range.end());

@@ -4,6 +4,7 @@ import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.client.AsyncTable;
 import io.regionstore.client.ChangeToken;
 import io.regionstore.client.ReplicationEndpoint;
 import io.regionstore.client.Retention;
@@ -11,6 +12,7 @@ import io.regionstore.client.Row;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
 import io.regionstore.client.TableChange;
+import io.regionstore.client.UndoMode;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
 import io.regionstore.protocol.Limits;
@@ -123,6 +125,59 @@ class ReplicationTest extends ReplicationScenario {
         Retention.keepVersions(1));
 
     assertThat(target.readVersions("a")).containsExactly("kept");
+  }
+
+  /** One server of the source adopts the limit late, and its region then merges with another. */
+  @Test
+  void losesNoVersionWhenCompactedBetweenInterleavedRetentionVersions() {
+    alterSource(new TableChange.SetRetention(FAMILY, Retention.KEEP_ALL));
+    source.await(
+        source.table.mutate(
+            RowMutation.create("z")
+                .setCell(FAMILY, "q", 1, "kept")
+                .setCell(FAMILY, "q", 2, "deleted")));
+    createReplica();
+    assertEqualTables();
+    NetworkRule partition = source.cluster.partitionFrom(target.cluster);
+    source.splitAt("m");
+    Node lateServer = source.findOtherServer(source.findOwner("a"));
+    source.moveRegion("z", lateServer);
+    source.put("before-limit", "1");
+    AsyncTable outdatedTable = source.openTableWithLocationOf("z");
+    NetworkRule mapLoss =
+        simulation
+            .getNetwork()
+            .dropMessages(
+                message ->
+                    message.source().host().contains("master")
+                        && message.destination().host().equals(lateServer.getAddress().host()));
+    var alteration =
+        source.admin.alterTable(
+            TABLE,
+            List.of(new TableChange.SetRetention(FAMILY, Retention.keepVersions(1))),
+            UndoMode.PURGE);
+    simulation.runFor(Duration.ofMillis(50));
+    source.put("a", "under the limit");
+    source.await(
+        outdatedTable.mutate(RowMutation.create("z").deleteColumn(FAMILY, new byte[] {'q'}, 2, 3)));
+    mapLoss.remove();
+    source.await(alteration);
+    source.await(
+        source.admin.mergeRegions(source.findRegion("a").id(), source.findRegion("z").id()));
+
+    partition.remove();
+    while (target.get("before-limit").isEmpty()) {
+      simulation.runFor(Duration.ofMillis(10));
+    }
+    NetworkRule dataPartition = dropMessagesFromOwner("a");
+    simulation.runFor(Duration.ofSeconds(15));
+    assertThat(target.getSchema().getRetiredRulesCount()).isEqualTo(2);
+    target.assertRejected(promoteTable(targetEndpoint), "may lack rows");
+    target.await(target.admin.compactTable(TABLE));
+    dataPartition.remove();
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(target.readVersions("z")).containsExactly("kept");
   }
 
   /**
