@@ -6,10 +6,11 @@
 
 **Cause.** Each shard requested 32 pages at once, with a timeout of 10 s. Late responses were discarded, and the retries queued behind them.
 
-**Fix.** A window per source starts at 2 pages, grows with responses within 1 s, and is halved by those above 2.5 s. If a page times out and a probe then succeeds, the next page gets 2 minutes. Only a repeated failure makes the status `failing`.
+**Fix.** A window per source starts at 2 pages, grows with responses within 1 s, and is halved by those above 2.5 s. After such a response, or a timeout and a successful probe, the source's pages get 2 minutes. Only a repeated failure makes the status `failing`.
 The same copy now ended after 110 s and 122 MB, on a busy machine.
 
-**A wrong turn.** Both tests first failed with the fix. The simulated transport did not extend a timeout while a response arrived, as the real one does.
+**Wrong turns.** The first fix gave the long timeout only to the segment that had timed out. On a link that needs over 10 s for one page per host, every segment then lost a page first, which a later run of the test showed.
+Before that, both tests first failed with the fix. The simulated transport did not extend a timeout while a response arrived, as the real one does.
 
 **Cost.** An unreachable region server shows in the status after 20 s instead of 10. A row that needs over 2 minutes on the link, which is a client's longest timeout, still fails.
 

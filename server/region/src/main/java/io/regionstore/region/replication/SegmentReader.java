@@ -28,8 +28,6 @@ final class SegmentReader {
   /** Only a large row makes a page larger. Those have a budget of their own. */
   private static final long MAX_ORDINARY_PAGE_BYTES = 4 << 20;
 
-  private static final Duration MAX_ORDINARY_RESPONSE_TIME = Duration.ofSeconds(3);
-
   interface PageHandler {
     /** Completes with whether the next page should follow at once. */
     CompletableFuture<Boolean> handlePage(ChangeStreamPage page, ReplicaClock requestTime);
@@ -120,7 +118,9 @@ final class SegmentReader {
     SourceClients clients = replicator.getClients();
     ReplicaClock requestTime = ReplicaAccess.readClock(host);
     long startNanos = loop.getMonotonicNanos();
-    return (needsLongTimeout ? clients.getLongTimeoutClient(source) : clients.getClient(source))
+    return (needsLongTimeout || window.mayBeSlow()
+            ? clients.getLongTimeoutClient(source)
+            : clients.getClient(source))
         .readSourcePage(source, cursor, isSmall)
         .whenComplete(
             (_, failure) -> {
@@ -133,7 +133,7 @@ final class SegmentReader {
         .thenCompose(
             page -> {
               Duration responseTime = Duration.ofNanos(loop.getMonotonicNanos() - startNanos);
-              needsLongTimeout = responseTime.compareTo(MAX_ORDINARY_RESPONSE_TIME) > 0;
+              needsLongTimeout = responseTime.compareTo(PageWindow.MIN_SLOW_RESPONSE_TIME) >= 0;
               long pageBytes =
                   (long) page.result().getChanges().size() + page.result().getCopiedRows().size();
               if (!isSmall) {
