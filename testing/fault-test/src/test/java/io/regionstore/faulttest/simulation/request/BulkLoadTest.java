@@ -36,6 +36,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -251,6 +252,23 @@ class BulkLoadTest {
                 createRow("z", "small"))));
 
     assertThat(script.scanKeys(Scan.ALL)).containsExactly("a", "n", "stored", "z");
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void changesNoRegionIfRowOutgrowsLimitWithStoredCells() {
+    script.splitAt("m");
+    String largeValue = "x".repeat(600_000);
+    script.put("n", largeValue);
+    LoadFile file = createFile(largeValue, "a", "n");
+
+    assertThatThrownBy(() -> load(file)).hasMessageContainingAll("partly loaded", "row 'n'");
+
+    assertThat(script.scanKeys(Scan.ALL)).containsExactly("a", "n");
+    script.await(script.table.deleteRow("n"));
+    load(file);
+    assertThat(script.readVersions("a")).hasSize(1);
+    assertThat(script.readVersions("n")).hasSize(1);
   }
 
   @Test
