@@ -29,15 +29,24 @@ The resignation for unresponsive servers is deleted, with its set of timed-out a
 - Letting the region servers relay the probes, or vote on the leader. A standby that reaches none of them could not tell a dead leader from its own partition, and servers of 0.4.0 lack the call. Every master that can hold a term reaches the coordinators, and the survey uses a call that 0.4.0 serves.
 - A lease that the leader renews in the coordinators. It writes while nothing is wrong.
 
-**A mistake on the way.** After a restart of all processes, the first region server got two thirds of the regions. Its peers were only unreachable and not yet dead, so the takeover did not wait for them. It now counts both.
+**Mistakes on the way.** A later fix made every new term wait for its map to reach all servers, which counted as a change of a schema, so a master that was cut off fenced them all again. That wait now forces no fence.
+After a restart of all processes, the first region server got two thirds of the regions. Its peers were only unreachable and not yet dead, so the takeover did not wait for them. It now counts both.
 
-**Cost.** A kill needs a round trip to a witness and one to the file servers more before the fence.
+**Cost.** A kill needs a round trip to a witness and one to the file servers more before the fence. `fault-test recovery --rate 2000 --trials 4` ran twice per build, alternately, on 4 CPUs of a busy machine. The new build had other changes too.
+
+| stall in ms, of each run | 0.4.0, median | new, median | 0.4.0, longest | new, longest |
+| --- | --- | --- | --- | --- |
+| A region server is killed | 371, 380 | 326, 429 | 408, 490 | 839, 792 |
+| The master is killed during a split | 323, 336 | 361, 353 | 461, 614 | 531, 475 |
+
+The medians differ by less than the trials do. In both long stalls, the fence followed the verdict within 35 ms, but no region went to a follower, so all were replayed. That happened in 3 of 8 trials, and in none of the 6 trials of 0.4.0 whose logs were read. Its cause was not found.
+On real processes, a leader's death after 135 s of partition between the masters cost 3.2 s, and the scripts of the other five forms showed no outage of 1.5 s.
 
 A standby without a witness waits 1.5 s for a refusing leader, which it replaced at once before. With every region server down, a change of a schema or of rights waits for up to 10 s.
 
 **Remains.**
 
-- A master of 0.4.0 keeps its faults. As a standby it deposes a leader that it cannot call, so terms still change in a mixed cluster.
+- A master of 0.4.0 keeps its faults. As a standby it deposes a leader that it cannot call, so terms still change in a mixed cluster: 14 in 42 s between masters that refused each other, without an outage.
 - A leader that reaches at least half of the region servers fences the others, and so does one that reaches any of them if no standby is better.
 - A change of a schema or of rights makes a master that has been cut off for 10 s fence every server, because it cannot return otherwise.
 - The masters compare only the servers that have registered. A new cluster whose first master no region server can call does not start.

@@ -349,8 +349,16 @@ public final class ServerMonitor {
    * present map, or its log is fenced. Fails with {@code OUTCOME_UNKNOWN} after a timeout.
    */
   public CompletableFuture<Void> awaitMapPropagated() {
+    return fenceOnDemand(awaitMapWithoutForcingFences());
+  }
+
+  /**
+   * As {@link #awaitMapPropagated}, for work that no caller waits for. It does not make a master
+   * that reaches no server fence them all.
+   */
+  public CompletableFuture<Void> awaitMapWithoutForcingFences() {
     heartbeats.pushMap();
-    return fenceOnDemand(barrier.awaitSchemas(publisher.getMap().getVersion()));
+    return barrier.awaitSchemas(publisher.getMap().getVersion());
   }
 
   /** See {@link FenceGate#openDuring}. */

@@ -183,7 +183,7 @@ public final class TableAdmin {
                 .filter(_ -> mayFollowRestart)
                 .map(table -> store.update(edit -> addRestart(table, edit)))
                 .toList())
-        .thenCompose(this::awaitVisible)
+        .thenCompose(_ -> store.getTerm().retry(monitor::awaitMapWithoutForcingFences))
         .thenCompose(
             _ ->
                 Futures.awaitAll(
