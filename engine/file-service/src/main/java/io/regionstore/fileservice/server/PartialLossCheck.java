@@ -25,8 +25,8 @@ import java.util.stream.IntStream;
 /**
  * Decides whether a server may start although a part of its disk is missing, such as an unmounted
  * journal device. Such a start overwrites the identity of the intact part, and the disk counts as
- * lost. So does the last disk after a start on empty directories or on an earlier disk. The start
- * is refused if a log segment would then have two lost disks.
+ * lost. So does the last disk after a start on empty directories, an old copy or an earlier disk.
+ * The start is refused if a log segment would then have two lost disks.
  */
 final class PartialLossCheck {
   private static final int MAX_CONCURRENT_BUCKETS = 16;
@@ -37,6 +37,8 @@ final class PartialLossCheck {
     MISSING_PART,
     /** They may be mount points, on which two servers would acknowledge appends. */
     EMPTY_DIRECTORIES,
+    /** No directory has the last disk epoch of its disk. */
+    OLD_COPY,
     /** The directories belong to a disk that another has replaced since. */
     RETURNED_DISK,
     /** The start discards commits that may be intact. */
@@ -213,6 +215,11 @@ final class PartialLossCheck {
               + " start it on the directories that it last ran on, which may be under a mount or on another machine."
               + " Then change one server's disk at a time, each after 'regionstore check' reports under_replicated_files=0."
               + " If the last disk is lost, %s")
+          .formatted(context.name(), otherLoss, describeDeclaration());
+    }
+    if (cause == Cause.OLD_COPY) {
+      return ("the directories of %s are an old copy, and %s: start it on the directories that it last ran on."
+              + " If they are lost, %s")
           .formatted(context.name(), otherLoss, describeDeclaration());
     }
     return describeMissingPart(otherLoss);

@@ -287,6 +287,7 @@ final class Registration {
             || (journal.lacksCommits() && journal.recovered().hasUnreadablePages());
     boolean isDeclaredLost = history.server().getIsDeclaredLost();
     boolean mayBeUnmounted = areDirectoriesUnused(journal.listing()) && !isDeclaredLost;
+    boolean isOldCopy = isOldCopy(history) && !isDeclaredLost;
     Optional<DiskRecord> supersededDisk =
         history
             .findLastDiskIfEarlierHasReturned(this::isEitherIdentityCurrent)
@@ -297,6 +298,8 @@ final class Registration {
       cause = PartialLossCheck.Cause.READ_ERRORS;
     } else if (mayBeUnmounted) {
       cause = PartialLossCheck.Cause.EMPTY_DIRECTORIES;
+    } else if (isOldCopy) {
+      cause = PartialLossCheck.Cause.OLD_COPY;
     } else if (supersededDisk.isPresent() && !isDeclaredLost) {
       cause = PartialLossCheck.Cause.RETURNED_DISK;
     } else {
@@ -310,6 +313,7 @@ final class Registration {
                 !currentDisk.equals(Optional.of(disk))
                     && (isIdentityUnreadable
                         || mayBeUnmounted
+                        || isOldCopy
                         || (supersededDisk.equals(Optional.of(disk))
                             ? !isDeclaredLost
                             : isEitherIdentityCurrent(disk))));
@@ -332,6 +336,14 @@ final class Registration {
       DiskHistory history, JournalStartCheck journal) {
     Set<Long> presentFileIds = journal.collectFileIds();
     return fileId -> !history.server().getIsDeclaredLost() && !presentFileIds.contains(fileId);
+  }
+
+  /** Returns whether the directories have an identity, but none that is current for any disk. */
+  private boolean isOldCopy(DiskHistory history) {
+    return (identity.getDiskId() != 0 || journalIdentity.getDiskId() != 0)
+        && history
+            .findDisk(disk -> isEitherIdentityCurrent(disk) || areIdentitiesCurrent(disk))
+            .isEmpty();
   }
 
   /** A directory whose identity an operator has deleted still has its other files. */

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,6 +58,53 @@ class WrongStartTest extends OpenSegmentFixture {
     assertThatThrownBy(() -> cluster.createLogSegment(cluster.startClient()))
         .isInstanceOf(StoreException.class);
     assertRecoversAfter(restoration);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"empty disk", "old copy", "declaration"})
+  void refusesOldCopyBesideAnotherLostDisk(String otherLoss) {
+    SimulatedDisk.Snapshot oldDiskOfSecond = second.disk.takeSnapshot();
+    second.start();
+    second.process.kill();
+    switch (otherLoss) {
+      case "empty disk" -> second.restartAfter(second.disk::wipe);
+      case "old copy" -> second.restartAfter(() -> second.disk.rollBack(oldDiskOfSecond));
+      default -> cluster.await(cluster.startClient().files().declareServerLost(second.name));
+    }
+    SimulatedDisk.Snapshot lastDisk = first.disk.takeSnapshot();
+    first.disk.rollBack(oldDiskOfFirst);
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      assertThat(cluster.awaitFailure(first.beginStart()))
+          .hasMessageContainingAll("are an old copy", second.name, "declare-lost " + first.name);
+      first.process.kill();
+    }
+
+    assertRecoversAfter(() -> first.disk.rollBack(lastDisk));
+  }
+
+  @Test
+  void startsOnOldCopyBesideAnotherLostDiskAfterDeclaration() {
+    second.restartAfter(second.disk::wipe);
+    first.disk.rollBack(oldDiskOfFirst);
+    cluster.await(cluster.startClient().files().declareServerLost(first.name));
+
+    first.start();
+
+    assertThat(cluster.getStatus(cluster.startClient(), first).getFirstCurrentIncarnation())
+        .isEqualTo(2);
+  }
+
+  /** Nothing distinguishes the disk from one whose server stopped at the time of the copy. */
+  @Test
+  @Tag("expected-failure")
+  void keepsAppendsIfCopyWithinLastDiskEpochStartsBesideEmptyDisk() {
+    first.deleteJournalFiles();
+    second.disk.wipe();
+    cluster.nodes.forEach(Node::start);
+
+    assertThat(cluster.await(cluster.startClient().files().fenceAndSeal(fileId)))
+        .isEqualTo(COMMIT_BYTES);
   }
 
   @Test
