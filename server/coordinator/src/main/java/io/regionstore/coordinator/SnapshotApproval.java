@@ -23,9 +23,9 @@ final class SnapshotApproval {
   private static final int MAX_POLL_COUNT = 100;
   private static final String REFUSAL_REASON =
       "it refuses the leader's snapshot, because no majority of coordinators has confirmed those"
-          + " records since the upgrade. Start the absent coordinators. If all run, move the"
-          + " directory of the one with wrong or unloadable records aside, or else that of another"
-          + " follower, and start that coordinator with an empty directory";
+          + " records since the upgrade. Start the absent coordinators. If all run, any of them may"
+          + " have the only intact records: stop the cluster, copy every directory of every"
+          + " process, and follow \"When a coordinator's records differ\" in the operations guide";
 
   private final Ensemble ensemble;
   private final DiskEpochFile diskEpochs;

@@ -167,6 +167,23 @@ class DivergedMemberTest extends EnsembleFixture {
     assertRecoveredWithoutMemberTwo();
   }
 
+  /** Two disks do not show which of them has diverged. */
+  @Test
+  @Tag("expected-failure")
+  void keepsRecordsOfLaggingMemberIfOnlyOtherTreeHasDiverged() throws IOException {
+    stopBeforeUpgradeWithLaggingMember();
+    try (var divergedDisk = new StoppedDisk(2)) {
+      divergedDisk.saveSnapshotWithoutRecord();
+      divergedDisk.logTransaction();
+    }
+    ensemble.wipeDisk(1);
+
+    ensemble.startMembers(0, 2, 1);
+
+    assertRecovered("/later-0");
+    assertThat(ensemble.hasRecord(0, "/record")).isFalse();
+  }
+
   /** Under release 0.2.0, an intact follower logged the digests of a diverged leader. */
   @Test
   void copiesUnconfirmedTreeOnlyAfterUnloadableDiskIsEmptied() throws IOException {
