@@ -31,4 +31,4 @@ In four simulated runs in which it came 30 s late, no master became active on th
 An offline export of their cells is possible, but could not order the deletes of different logs.
 
 **Tests.** `CoordinatorRollbackTest#detectsCopyAfterWhichAllServersOfItsSegmentsWereDown` was the expected failure, and now also gets the rows back.
-`#haltsServingClusterWhenNewerFileServerReturns` shows the limit. `CatalogRollbackTest` covers the record and each way to end it.
+The limit was [narrowed later](older-coordinators-delete-current-files.md). `CatalogRollbackTest` covers the record and each way to end it.

@@ -29,6 +29,9 @@ final class AwaitedServers {
   /** The key of the wait for a file that has no id yet. File ids are positive. */
   static final long NEW_FILE_ID = 0;
 
+  /** The key of the wait of a {@link ClusterRestartCheck}. */
+  static final long CATALOG_ID = -1;
+
   private record Wait(
       Set<String> serverNames, boolean isForEarlierDisks, long startNanos, long lastAttemptNanos) {}
 
@@ -74,12 +77,19 @@ final class AwaitedServers {
                 + " Only if its disk is lost, start it with an empty data"
                 + " directory, or run `regionstore node declare-lost {} --yes`",
             name,
-            fileId == NEW_FILE_ID
-                ? "may be needed for the quorum of a new log"
-                : "may have the only copy of acknowledged writes to fileId=" + fileId,
+            describeNeed(fileId),
             name);
       }
     }
+  }
+
+  private static String describeNeed(long fileId) {
+    if (fileId == CATALOG_ID) {
+      return "may have newer data than the coordinators";
+    }
+    return fileId == NEW_FILE_ID
+        ? "may be needed for the quorum of a new log"
+        : "may have the only copy of acknowledged writes to fileId=" + fileId;
   }
 
   /**

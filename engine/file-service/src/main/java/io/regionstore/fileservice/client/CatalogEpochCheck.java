@@ -28,7 +28,7 @@ import java.util.random.RandomGenerator;
  * The deletion of a segment, the seal of a store file and a commit to the metadata root wait for
  * such a sync too, but for at most {@link #STORE_TIMEOUT}. The seal of a segment does not wait.
  */
-record CatalogEpochCheck(Catalog catalog) {
+record CatalogEpochCheck(Catalog catalog, ClusterRestartCheck restartCheck) {
   /** That of an append to a log segment, which is also one sync. */
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(5);
 
@@ -42,9 +42,16 @@ record CatalogEpochCheck(Catalog catalog) {
 
   /**
    * Returns the recorded catalog versions by server name. Fails with {@code UNAVAILABLE} if the
-   * catalog is older than one of {@code statuses}, or any file server has halted the cluster.
+   * catalog is older than one of {@code statuses}, any file server has halted the cluster, or the
+   * {@link ClusterRestartCheck} waits.
    */
   CompletableFuture<Map<String, Integer>> checkStatuses(List<ServerStatus> statuses) {
+    return checkRecords(statuses)
+        .thenCompose(
+            versions -> restartCheck.checkAbsentServers(statuses).thenApply(_ -> versions));
+  }
+
+  private CompletableFuture<Map<String, Integer>> checkRecords(List<ServerStatus> statuses) {
     List<String> names = statuses.stream().map(ServerStatus::getServerName).toList();
     return catalog
         .readServers(names)

@@ -123,7 +123,9 @@ final class FileLifecycle {
     }
     CompletableFuture<FileRecord> recovery = recoveriesByFileId.get(fileId);
     if (recovery == null) {
-      recovery = new FileRecovery(environment, catalog, directory, awaitedServers, fileId).run();
+      recovery =
+          new FileRecovery(environment, catalog, epochCheck, directory, awaitedServers, fileId)
+              .run();
       recoveriesByFileId.put(fileId, recovery);
     }
     return recovery

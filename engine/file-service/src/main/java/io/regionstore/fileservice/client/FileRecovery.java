@@ -45,6 +45,7 @@ final class FileRecovery {
 
   private final Environment environment;
   private final Catalog catalog;
+  private final CatalogEpochCheck epochCheck;
   private final ServerDirectory directory;
   private final AwaitedServers awaitedServers;
   private final long fileId;
@@ -52,11 +53,13 @@ final class FileRecovery {
   FileRecovery(
       Environment environment,
       Catalog catalog,
+      CatalogEpochCheck epochCheck,
       ServerDirectory directory,
       AwaitedServers awaitedServers,
       long fileId) {
     this.environment = environment;
     this.catalog = catalog;
+    this.epochCheck = epochCheck;
     this.directory = directory;
     this.awaitedServers = awaitedServers;
     this.fileId = fileId;
@@ -159,7 +162,7 @@ final class FileRecovery {
 
     /** Every takeover seals a file first, so none proceeds on old records. */
     private CompletableFuture<Void> checkCatalogIsCurrent() {
-      return new CatalogEpochCheck(catalog)
+      return epochCheck
           .checkStatuses(responses.stream().map(Response::server).toList())
           .thenRun(() -> {});
     }

@@ -54,13 +54,14 @@ public final class FileServiceClient implements FileService {
     this.isMetadata = isMetadata;
     this.environment = context.environment();
     this.catalog = new Catalog(context.coordinationStore());
-    this.epochCheck = new CatalogEpochCheck(catalog);
     this.cache = new SealedFileCache(environment.getEventLoop(), catalog);
     this.directory = new ServerDirectory(context, catalog);
     this.space = new ClusterSpace(environment.getEventLoop(), directory);
     this.conversionPolicy = new ConversionPolicy(context);
     this.awaitedServers = new AwaitedServers(environment.getEventLoop());
     this.metadataWaits = new AwaitedServers(environment.getEventLoop());
+    this.epochCheck =
+        new CatalogEpochCheck(catalog, new ClusterRestartCheck(catalog, directory, awaitedServers));
     this.reader = new SealedFileReader(context, isMetadata, directory, cache, metadataWaits);
     this.lifecycle =
         new FileLifecycle(

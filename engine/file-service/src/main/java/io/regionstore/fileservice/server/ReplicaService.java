@@ -74,6 +74,7 @@ final class ReplicaService {
   private final boolean isDecommissioning;
   private final Supplier<Long> maxQueuedBytes;
   private long queuedBytes;
+  private boolean hasReceivedCatalogVersion;
   private boolean isStopped;
 
   ReplicaService(
@@ -228,6 +229,7 @@ final class ReplicaService {
 
   private CompletableFuture<Void> storeCatalogVersion(CatalogVersionRequest request) {
     checkDisk();
+    hasReceivedCatalogVersion = true;
     return registration.storeCatalogVersion(request.getCatalogVersion());
   }
 
@@ -322,6 +324,7 @@ final class ReplicaService {
         .setMountId(published.getMountId())
         .setDiskEpoch(published.getDiskEpoch())
         .setCatalogVersion(registration.getCatalogVersion())
+        .setAwaitsCatalogVersion(!hasReceivedCatalogVersion)
         .setAcceptsLogSegments(acceptsReplicas && store.getSpace().acceptsLogSegments())
         .setAcceptsStoreFiles(
             acceptsReplicas && store.getSpace().acceptsWrites(SpaceClass.STORE_FILE))

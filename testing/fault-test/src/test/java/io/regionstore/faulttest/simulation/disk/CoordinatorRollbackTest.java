@@ -14,8 +14,11 @@ import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
 import io.regionstore.faulttest.simulation.SimulatedCluster;
 import io.regionstore.fileservice.FileMethods;
+import io.regionstore.fileservice.catalog.Catalog;
 import io.regionstore.fileservice.catalog.FileRecords;
+import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.fileservice.wire.FileRecord;
+import io.regionstore.fileservice.wire.ServerRecord;
 import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.SimulatedCoordination;
 import io.regionstore.simulation.Simulation;
@@ -28,6 +31,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,6 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CoordinatorRollbackTest {
   private static final int ROW_COUNT = 50;
   private static final String ROOT_PATH = "/metadata-root";
+  private static final String SERVERS_PATH = "/file-service/servers/";
   private static final String FILES_PATH = "/file-service/files/";
 
   /** Exceeds every delay of a deletion. */
@@ -237,22 +242,64 @@ class CoordinatorRollbackTest {
     assertThat(script.scanKeys(Scan.ALL)).containsExactly("first", "later");
   }
 
+  @Test
+  void servesAndDeletesNothingWhileNewerFileServersAreAbsent() throws IOException {
+    var oldRecords = copyRecordsAndWriteWithoutTheirServers(1);
+    var currentRecords = script.simulation.getCoordination().takeSnapshot();
+
+    restartOnRecordsWithout(oldRecords, listServersWithoutFiles(oldRecords));
+
+    assertScanFails();
+    returnToCurrentRecords(currentRecords, listServersOfFiles(oldRecords));
+    assertThat(script.scanKeys(Scan.ALL)).containsExactly("first", "later");
+  }
+
+  @Test
+  void restartsOnceOnlyOneFailureDomainIsAbsent() {
+    script = createClusterWithFileServers(1, 3, "1MiB");
+    script.put("first", "value");
+    var records = new TreeMap<>(script.simulation.getCoordination().takeSnapshot());
+    addAbsentServer(records, "absent-1", "rack-1");
+    addAbsentServer(records, "absent-2", "rack-2");
+    addAbsentServer(records, "absent-3", "rack-2");
+
+    restartOnRecordsWithout(records, List.of());
+
+    assertScanFails();
+    var files = new FileServiceClient(script.cluster.startClientProcess("operator").getContext());
+    script.await(files.declareServerLost("absent-1"));
+    assertThat(script.scanKeys(Scan.ALL)).containsExactly("first");
+  }
+
   /** Until a newer disk returns, the state equals a power loss at the time of the copy. */
   @Test
-  void haltsServingClusterWhenNewerFileServerReturns() {
-    var oldRecords = copyRecordsAndWriteWithoutTheirServers(1);
-    var newerServers = new ArrayList<>(script.cluster.getNodes(Node.Role.FILE_SERVER));
-    newerServers.removeAll(listServersOfFiles(oldRecords));
-    killNodes(script.cluster.getNodes());
-    script.simulation.getCoordination().restoreSnapshot(oldRecords);
-    script.cluster.getNodes().stream().filter(not(newerServers::contains)).forEach(Node::start);
-    script.simulation.runFor(Duration.ofSeconds(30));
+  @Tag("expected-failure")
+  void keepsRowsIfCopyLacksTheAbsentNewerFileServers() throws IOException {
+    var oldRecords = new TreeMap<>(copyRecordsAndWriteWithoutTheirServers(1));
+    var currentRecords = script.simulation.getCoordination().takeSnapshot();
+    List<Node> newerServers = listServersWithoutFiles(oldRecords);
+    newerServers.forEach(node -> oldRecords.remove(SERVERS_PATH + node.getName()));
+
+    restartOnRecordsWithout(oldRecords, newerServers);
     assertThat(script.scanKeys(Scan.ALL)).containsExactly("first");
 
     newerServers.getFirst().start();
     script.simulation.runFor(Duration.ofSeconds(3));
-
     assertScanFails();
+
+    returnToCurrentRecords(currentRecords, listServersOfFiles(oldRecords));
+    assertScanFails();
+  }
+
+  /** No tool reads the rows that only the lost records lead to. */
+  @Test
+  @Tag("expected-failure")
+  void readsLaterRowsAfterOlderCoordinatorsAreAccepted() throws IOException {
+    var oldRecords = copyRecordsAndWriteWithoutTheirServers(1);
+
+    returnToCurrentRecords(oldRecords, script.cluster.getNodes(Node.Role.FILE_SERVER));
+
+    assertThat(script.scanKeys(Scan.ALL)).containsExactly("first");
   }
 
   /** All processes crash as soon as the flush is committed. */
@@ -401,6 +448,32 @@ class CoordinatorRollbackTest {
     script.simulation.getCoordination().healAll();
     script.simulation.getCoordination().restoreSnapshot(records);
     startAllNodes();
+  }
+
+  private static void addAbsentServer(
+      Map<String, VersionedRecord> records, String name, String failureDomain) {
+    ServerRecord server =
+        ServerRecord.newBuilder()
+            .setFormatVersion(Catalog.SERVER_FORMAT_VERSION)
+            .setAddress(name + ":1")
+            .setFailureDomain(failureDomain)
+            .setIncarnation(1)
+            .build();
+    records.put(SERVERS_PATH + name, new VersionedRecord(server.toByteArray(), 0));
+  }
+
+  private List<Node> listServersWithoutFiles(Map<String, VersionedRecord> records) {
+    var servers = new ArrayList<>(script.cluster.getNodes(Node.Role.FILE_SERVER));
+    servers.removeAll(listServersOfFiles(records));
+    return servers;
+  }
+
+  private void restartOnRecordsWithout(
+      Map<String, VersionedRecord> records, List<Node> absentNodes) {
+    killNodes(script.cluster.getNodes());
+    script.simulation.getCoordination().restoreSnapshot(records);
+    script.cluster.getNodes().stream().filter(not(absentNodes::contains)).forEach(Node::start);
+    script.simulation.runFor(Duration.ofSeconds(30));
   }
 
   private void writeRows() {
