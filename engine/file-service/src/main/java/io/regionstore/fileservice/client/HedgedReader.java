@@ -105,8 +105,14 @@ final class HedgedReader {
       this.latencyFactor = latencyFactor;
     }
 
-    Duration getHedgeDelay() {
+    private Duration getHedgeDelay() {
       return Duration.ofNanos(Math.max(minHedgeDelayNanos, latencyFactor * meanLatencyNanos));
+    }
+
+    /** Adds the time that the transfer of a bulk read may take. */
+    Duration getHedgeDelay(RangeRequest range) {
+      return getHedgeDelay()
+          .plusNanos(range.isSmall() ? 0 : range.length() * TRANSFER_NANOS_PER_BYTE);
     }
 
     void recordLatency(long latencyNanos) {
@@ -152,8 +158,7 @@ final class HedgedReader {
 
     @Override
     protected Duration getHedgeDelay(int hedgeCount) {
-      long transferNanos = range.isSmall() ? 0 : range.length() * TRANSFER_NANOS_PER_BYTE;
-      return readClass.getHedgeDelay().plusNanos(transferNanos);
+      return readClass.getHedgeDelay(range);
     }
 
     @Override

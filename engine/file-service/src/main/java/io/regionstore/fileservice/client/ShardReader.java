@@ -9,16 +9,22 @@ import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.TaskLimiter;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * Reads ranges of erasure-coded files. A range comes from the server of its data shard. If that
  * fails or is slow, a degraded read computes it from the same range of other shards.
+ *
+ * <p>If the network is the limit, a hedge shortens nothing and multiplies the load. So a bulk read
+ * is not hedged while its servers deliver other responses, and few reads are hedged at a time.
  */
 final class ShardReader {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
@@ -27,6 +33,7 @@ final class ShardReader {
   private static final Duration MIN_HEDGE_DELAY = Duration.ofMillis(30);
 
   private static final int HEDGE_LATENCY_FACTOR = 8;
+  private static final int MAX_HEDGED_READ_COUNT = 2;
   private static final Duration MIN_RELOAD_INTERVAL = Duration.ofSeconds(5);
 
   private final Environment environment;
@@ -39,10 +46,12 @@ final class ShardReader {
       new HedgedReader.ReadClass(
           FileMethods.READ_BULK, MIN_HEDGE_DELAY.multipliedBy(10), HEDGE_LATENCY_FACTOR);
   private final Set<Long> recentlyReloadedFileIds = new HashSet<>();
+  private final TaskLimiter hedgedReads;
 
   ShardReader(Environment environment, ServerDirectory directory, SealedFileCache cache) {
     this.environment = environment;
     this.loop = environment.getEventLoop();
+    this.hedgedReads = new TaskLimiter(MAX_HEDGED_READ_COUNT, loop);
     this.directory = directory;
     this.cache = cache;
   }
@@ -54,78 +63,139 @@ final class ShardReader {
             code.getShardLength(file.getSealedLength()),
             index ->
                 (offset, length) ->
-                    readShard(shards, index, new RangeRequest(range.fileId(), offset, length)))
+                    new Read(shards, index, new RangeRequest(range.fileId(), offset, length))
+                        .start())
         .readRange(range.offset(), range.length());
   }
 
   private record FileShards(long fileId, ErasureCode code, List<RemoteServer> servers) {}
 
-  private CompletableFuture<byte[]> readShard(
-      FileShards shards, int shardIndex, RangeRequest range) {
-    HedgedReader.ReadClass readClass = range.isSmall() ? smallReads : bulkReads;
-    List<Integer> sourceIndexes =
-        shards
-            .code()
-            .streamIndexes()
-            .sorted(
-                Comparator.<Integer, Boolean>comparing(
-                        index -> isSuspect(shards.servers().get(index)))
-                    .thenComparing(index -> index != shardIndex))
-            .toList();
-    var read =
-        new ShardRead(
-            environment,
-            shards.code(),
-            shardIndex,
-            sourceIndexes,
-            index -> {
-              if (index != shardIndex) {
-                reloadRecordIfDue(shards.fileId());
-              }
-              return callServer(
-                  shards.servers().get(index),
-                  readClass,
-                  new RangeRequest(
-                      shards.code().getShardId(shards.fileId(), index),
-                      range.offset(),
-                      range.length()));
-            });
-    CompletableFuture<byte[]> content = read.start();
-    scheduleHedges(shards, read, readClass.getHedgeDelay(), content);
-    return content;
-  }
-
   private static boolean isSuspect(RemoteServer server) {
     return !server.isResponsive() || server.isUnresponsiveSinceReadFailure();
   }
 
-  private CompletableFuture<byte[]> callServer(
-      RemoteServer server, HedgedReader.ReadClass readClass, RangeRequest range) {
-    long startNanos = loop.getMonotonicNanos();
-    return server
-        .call(readClass.method, range, READ_TIMEOUT)
-        .thenApply(
-            bytes -> {
-              readClass.recordLatency(loop.getMonotonicNanos() - startNanos);
-              return bytes;
-            });
-  }
+  /** One read of a range of one shard. */
+  private final class Read {
+    private final FileShards shards;
+    private final int shardIndex;
+    private final RangeRequest range;
+    private final HedgedReader.ReadClass readClass;
+    private final ShardRead read;
+    private final Set<RemoteServer> awaitedServers = new HashSet<>();
 
-  private void scheduleHedges(
-      FileShards shards, ShardRead read, Duration delay, CompletableFuture<byte[]> content) {
-    EventLoop.ScheduledTask timer =
-        loop.schedule(
-            delay,
-            () -> {
-              for (int slowIndex : read.sendHedges()) {
-                // Later reads avoid the server until it responds to the probe or to any other call.
-                RemoteServer server = shards.servers().get(slowIndex);
-                server.reportReadFailure();
-                Futures.logFailure(server.probeStatus(), "probing " + server.getName());
-              }
-              scheduleHedges(shards, read, delay, content);
-            });
-    Futures.handleOutcome(content, (_, _) -> timer.cancel());
+    /** Completes once the read has ended, and only calls to servers that may be down remain. */
+    private final CompletableFuture<Void> transferEnd = new CompletableFuture<>();
+
+    private EventLoop.ScheduledTask hedgeTimer = () -> {};
+    private boolean isHedged;
+    private boolean isDone;
+
+    Read(FileShards shards, int shardIndex, RangeRequest range) {
+      this.shards = shards;
+      this.shardIndex = shardIndex;
+      this.range = range;
+      this.readClass = range.isSmall() ? smallReads : bulkReads;
+      List<Integer> sourceIndexes =
+          shards
+              .code()
+              .streamIndexes()
+              .sorted(
+                  Comparator.<Integer, Boolean>comparing(
+                          index -> isSuspect(shards.servers().get(index)))
+                      .thenComparing(index -> index != shardIndex))
+              .toList();
+      this.read =
+          new ShardRead(environment, shards.code(), shardIndex, sourceIndexes, this::callServer);
+    }
+
+    CompletableFuture<byte[]> start() {
+      CompletableFuture<byte[]> content = read.start();
+      scheduleHedges();
+      Futures.handleOutcome(
+          content,
+          (_, _) -> {
+            isDone = true;
+            hedgeTimer.cancel();
+            detectTransferEnd();
+          });
+      return content;
+    }
+
+    private CompletableFuture<byte[]> callServer(int index) {
+      if (index != shardIndex) {
+        reloadRecordIfDue(shards.fileId());
+      }
+      RemoteServer server = shards.servers().get(index);
+      long shardId = shards.code().getShardId(shards.fileId(), index);
+      long startNanos = loop.getMonotonicNanos();
+      awaitedServers.add(server);
+      return server
+          .call(
+              readClass.method,
+              new RangeRequest(shardId, range.offset(), range.length()),
+              READ_TIMEOUT)
+          .whenComplete(
+              (_, failure) -> {
+                if (failure == null) {
+                  readClass.recordLatency(loop.getMonotonicNanos() - startNanos);
+                  if (!range.isSmall()) {
+                    server.reportBulkResponse();
+                  }
+                }
+                awaitedServers.remove(server);
+                detectTransferEnd();
+              });
+    }
+
+    private void detectTransferEnd() {
+      if (isDone && awaitedServers.size() <= ErasureCode.PARITY_SHARD_COUNT) {
+        transferEnd.complete(null);
+      }
+    }
+
+    private void scheduleHedges() {
+      Map<RemoteServer, Long> responseCounts =
+          range.isSmall()
+              ? Map.of()
+              : awaitedServers.stream()
+                  .collect(Collectors.toMap(it -> it, RemoteServer::getBulkResponseCount));
+      hedgeTimer =
+          loop.schedule(
+              readClass.getHedgeDelay(range),
+              () -> {
+                if (isHedged) {
+                  var _ = hedgeUnlessProgressing(responseCounts);
+                } else {
+                  var _ = hedgedReads.submit(() -> hedgeUnlessProgressing(responseCounts));
+                }
+              });
+    }
+
+    /** Completes once this read no longer counts as hedged. */
+    private CompletableFuture<Void> hedgeUnlessProgressing(Map<RemoteServer, Long> responseCounts) {
+      if (isDone) {
+        return Futures.completedVoid();
+      }
+      if (awaitedServers.stream()
+          .anyMatch(
+              it -> it.getBulkResponseCount() <= responseCounts.getOrDefault(it, Long.MAX_VALUE))) {
+        sendHedges();
+      }
+      if (!isDone) {
+        scheduleHedges();
+      }
+      return isHedged ? transferEnd : Futures.completedVoid();
+    }
+
+    private void sendHedges() {
+      isHedged = true;
+      for (int slowIndex : read.sendHedges()) {
+        // Later reads avoid the server until it responds to the probe or to any other call.
+        RemoteServer server = shards.servers().get(slowIndex);
+        server.reportReadFailure();
+        Futures.logFailure(server.probeStatus(), "probing " + server.getName());
+      }
+    }
   }
 
   /** The shard may have moved. Later reads then go to its new server. */

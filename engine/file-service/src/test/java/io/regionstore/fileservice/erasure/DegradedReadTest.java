@@ -6,13 +6,17 @@ import io.regionstore.fileservice.FileHealthReport;
 import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.SimulatedFileCluster;
 import io.regionstore.fileservice.SimulatedFileCluster.Node;
+import io.regionstore.runtime.Futures;
 import io.regionstore.simulation.NetworkRule;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DegradedReadTest {
   private static final int SHARD_LENGTH = 120_000;
@@ -77,6 +81,61 @@ class DegradedReadTest {
     fixture.simulation.getCoordination().setAvailable(false);
 
     fixture.assertContents();
+  }
+
+  /** The reads queue for 1.3 s, after a light load has made the usual latency short. */
+  @ParameterizedTest
+  @ValueSource(ints = {16_000, 100_000})
+  void addsFewCallsOnSaturatedLink(int length) {
+    fixture.assertContents();
+    cluster.runForSeconds(5);
+    int readCount = 600;
+    var network = fixture.simulation.getNetwork();
+    network.limitBandwidth(
+        (_, destination) -> destination.equals(fixture.client.process().getAddress()),
+        readCount * length * 10L / 13);
+    NetworkRule calls =
+        network.delayMessages(
+            NetworkRule.matchRequests(FileMethods.READ_SMALL)
+                .or(NetworkRule.matchRequests(FileMethods.READ_BULK)),
+            Duration.ZERO);
+
+    cluster.await(
+        Futures.collectAll(
+            IntStream.range(0, readCount)
+                .mapToObj(
+                    index ->
+                        fixture
+                            .client
+                            .files()
+                            .read(fileId, index % 6 * (long) SHARD_LENGTH, length))
+                .toList()));
+
+    assertThat(calls.getMatchCount()).isBetween(readCount, readCount * 11 / 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {16_000, 100_000})
+  void hedgesAllReadsOfPausedServerBeforeTheirTimeout(int length) {
+    fixture.assertContents();
+    fixture.getHolder(fileId, 0).process.pause();
+
+    var reads =
+        Futures.collectAll(
+            IntStream.range(0, 100)
+                .mapToObj(_ -> fixture.client.files().read(fileId, 0, length))
+                .toList());
+
+    assertThat(cluster.measureTime(() -> cluster.await(reads))).isLessThan(Duration.ofSeconds(1));
+  }
+
+  /** The client has not reloaded the record since the conversion. */
+  @Test
+  @Tag("expected-failure")
+  void readsWithoutCoordinatorsAfterMissedConversion() {
+    fixture.simulation.getCoordination().setAvailable(false);
+
+    assertThat(cluster.awaitFailure(fixture.client.files().read(fileId, 0, 1))).isNotNull();
   }
 
   /** Verifies a range, and returns the number of calls that its read took. */
