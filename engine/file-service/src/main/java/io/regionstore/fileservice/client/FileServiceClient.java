@@ -21,7 +21,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** A process's access to the file service. It talks to the file servers directly. */
 public final class FileServiceClient implements FileService {
@@ -94,10 +96,34 @@ public final class FileServiceClient implements FileService {
    */
   public void retainCachedFiles(Set<Long> usedFileIds) {
     cache.retainFiles(usedFileIds);
-    if (ErasureCode.selectCode(directory.countMemberDomains()).isPresent()) {
-      // A conversion removes every replica, so a read with the old record would need the catalog.
-      var _ = cache.reloadFiles(conversionPolicy.createDuePredicate(), environment.getRandom());
-    }
+    // A read with a record whose copies have been removed would need the catalog.
+    var _ =
+        cache
+            .reloadFiles(createChangePredicate(), environment.getRandom())
+            .thenCompose(_ -> cache.reloadNextFiles());
+  }
+
+  /** Matches the records that conversion or repair is about to change. */
+  private Predicate<FileRecord> createChangePredicate() {
+    Predicate<FileRecord> isDue =
+        ErasureCode.selectCode(directory.countMemberDomains()).isPresent()
+            ? conversionPolicy.createDuePredicate()
+            : _ -> false;
+    Set<RemoteServer> leavingServers =
+        directory.getServers().stream()
+            .filter(
+                server ->
+                    !server.isOperational()
+                        || server.getStatus().orElseThrow().getIsDecommissioning())
+            .collect(Collectors.toSet());
+    return leavingServers.isEmpty()
+        ? isDue
+        : isDue.or(
+            file ->
+                (file.hasShards()
+                        ? directory.getServers(file.getShards())
+                        : directory.getServers(file))
+                    .stream().anyMatch(leavingServers::contains));
   }
 
   public int getCachedFileCount() {

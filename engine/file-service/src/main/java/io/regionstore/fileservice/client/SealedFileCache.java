@@ -47,6 +47,7 @@ public final class SealedFileCache {
 
   private static final int RECORDS_PER_READ = 128;
   private static final int MAX_RELOADED_RECORD_COUNT = 2048;
+  private static final int ROTATED_RECORD_COUNT = 256;
   private static final int MAX_INTERNED_LOCATION_COUNT = 10_000;
 
   /** The bound on the records beyond those that are listed, preloaded or retained. */
@@ -74,6 +75,9 @@ public final class SealedFileCache {
   private FileTable listedFiles = new FileTable();
 
   private int capacity = MIN_CAPACITY;
+
+  /** The files that {@link #reloadNextFiles} has yet to reload in this rotation. */
+  private Iterator<Long> rotationFileIds = Collections.emptyIterator();
 
   /** The cached files that the last call of {@link #retainFiles} did not name. */
   private Set<Long> unusedFileIds = Set.of();
@@ -141,6 +145,22 @@ public final class SealedFileCache {
             .collect(Collectors.toCollection(ArrayList::new));
     Collections.shuffle(fileIds, random);
     return readInSequence(fileIds.subList(0, Math.min(fileIds.size(), MAX_RELOADED_RECORD_COUNT)));
+  }
+
+  /** Reloads a bounded number of cached records, so that repeated calls cover all of them. */
+  CompletableFuture<Void> reloadNextFiles() {
+    if (!rotationFileIds.hasNext()) {
+      rotationFileIds =
+          Arrays.stream(sealedFiles.keySet().stream().mapToLong(id -> id).toArray()).iterator();
+    }
+    var fileIds = new ArrayList<Long>();
+    while (rotationFileIds.hasNext() && fileIds.size() < ROTATED_RECORD_COUNT) {
+      long fileId = rotationFileIds.next();
+      if (sealedFiles.containsKey(fileId)) {
+        fileIds.add(fileId);
+      }
+    }
+    return readInSequence(fileIds);
   }
 
   private CompletableFuture<Void> readInSequence(List<Long> fileIds) {

@@ -47,6 +47,11 @@ public enum ErasureCode {
     return Arrays.stream(values()).filter(code -> code.getShardCount() < domainCount).findFirst();
   }
 
+  /** Returns the widest code whose shards fit into {@code domainCount} failure domains. */
+  public static Optional<ErasureCode> selectFittingCode(int domainCount) {
+    return selectCode(domainCount + 1);
+  }
+
   public int getDataShardCount() {
     return dataShardCount;
   }

@@ -220,7 +220,7 @@ public final class FileRepairer {
     if (copies.isEmpty() || lacksOnlyRestartingServers(inventory, fileId, inventoriedFile)) {
       return repairListedCopies(inventory, fileId, inventoriedFile);
     }
-    return shardRepairer.restoreFile(fileId, inventoriedFile, copies.get());
+    return shardRepairer.restoreFile(inventory, fileId, inventoriedFile, copies.get());
   }
 
   /** Unlisted shards may be from a rejected conversion, so the listed copies take precedence. */
@@ -237,8 +237,7 @@ public final class FileRepairer {
   private CompletableFuture<Void> repairListedCopies(
       ReplicaInventory inventory, long fileId, FileRecord inventoriedFile) {
     if (inventoriedFile.hasShards()) {
-      return shardRepairer.repairFile(
-          fileId, inventoriedFile, inventory.getServers().assessShards(fileId, inventoriedFile));
+      return shardRepairer.repairFile(inventory, fileId, inventoriedFile);
     }
     return inventoriedFile.hasPendingShards()
         ? shardMover

@@ -7,6 +7,7 @@ import io.regionstore.fileservice.catalog.ShardLayouts;
 import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.fileservice.client.FileTable;
 import io.regionstore.fileservice.client.SealedFileCache;
+import io.regionstore.fileservice.erasure.ErasureCode;
 import io.regionstore.fileservice.erasure.ShardIds;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.fileservice.wire.ServerStatus;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -263,8 +265,33 @@ final class ReplicaInventory {
         : Optional.empty();
   }
 
-  boolean isErasureCoded(long fileId) {
-    return getFileOrDefault(fileId).hasShards();
+  /**
+   * Returns the servers that hold {@code replicaId}, which the record of its file does not list.
+   */
+  Set<String> findUnlistedHolderNames(long fileId, long replicaId, long length) {
+    return suspectOwnerIds.contains(fileId)
+        ? servers.getInventoriesByName().entrySet().stream()
+            .filter(entry -> entry.getValue().hasIntactReplica(replicaId, length))
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toSet())
+        : Set.of();
+  }
+
+  /**
+   * Returns whether {@code replica} is a replica of a file with shards, or a shard of another code.
+   */
+  boolean isOfOtherLayout(UnlistedReplica replica) {
+    return findOwnerIds(replica).stream()
+        .anyMatch(
+            fileId -> {
+              FileRecord file = getFileOrDefault(fileId);
+              if (!file.hasShards()) {
+                return ShardIds.isShardId(replica.replicaId());
+              }
+              ErasureCode code = ErasureCode.fromLayout(file.getShards());
+              return code.streamIndexes()
+                  .noneMatch(index -> code.getShardId(fileId, index) == replica.replicaId());
+            });
   }
 
   FileRecord getFileOrDefault(long fileId) {

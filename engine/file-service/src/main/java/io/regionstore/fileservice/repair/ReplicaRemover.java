@@ -24,13 +24,13 @@ final class ReplicaRemover {
   private static final Duration DELETE_TIMEOUT = Duration.ofSeconds(10);
 
   /** Region servers reload the record of a converted file within 30 s, and need no catalog then. */
-  private static final Duration CONVERTED_REPLICA_DELAY = Duration.ofSeconds(32);
+  static final Duration REPLACED_LAYOUT_DELAY = Duration.ofSeconds(32);
 
   private final FileServiceClient client;
   private final ReferenceSource references;
   private final BooleanSupplier isClosed;
   private final OverdueTracker<UnlistedReplica> convertedReplicas =
-      new OverdueTracker<>(CONVERTED_REPLICA_DELAY);
+      new OverdueTracker<>(REPLACED_LAYOUT_DELAY);
 
   ReplicaRemover(FileServiceClient client, ReferenceSource references, BooleanSupplier isClosed) {
     this.client = client;
@@ -45,10 +45,10 @@ final class ReplicaRemover {
     var tasks = new ArrayList<Task>();
     var replacedReplicas = new ArrayList<UnlistedReplica>();
     for (UnlistedReplica replica : inventory.findSurplusReplicas()) {
-      if (ShardIds.isShardId(replica.replicaId())) {
-        tasks.add(createTask(replica, round::removeAfterVersionSync));
-      } else if (inventory.isErasureCoded(replica.replicaId())) {
+      if (inventory.isOfOtherLayout(replica)) {
         replacedReplicas.add(replica);
+      } else if (ShardIds.isShardId(replica.replicaId())) {
+        tasks.add(createTask(replica, round::removeAfterVersionSync));
       } else {
         tasks.add(createTask(replica, this::removeReplica));
       }

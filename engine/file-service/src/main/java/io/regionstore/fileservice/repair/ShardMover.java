@@ -15,6 +15,7 @@ import io.regionstore.fileservice.erasure.ErasureCode;
 import io.regionstore.fileservice.wire.BuildRequest;
 import io.regionstore.fileservice.wire.BuildResponse;
 import io.regionstore.fileservice.wire.FileRecord;
+import io.regionstore.fileservice.wire.FileRequest;
 import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.fileservice.wire.ShardLayout;
 import io.regionstore.rpc.Address;
@@ -33,6 +34,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -41,7 +43,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Converts files to shards and back, and rebuilds and moves shards. Owned by the event loop.
+ * Converts files to shards, to another code and back, and rebuilds and moves shards. Owned by the
+ * event loop.
  *
  * <p>Every change has three steps. The record lists the targets as pending, which protects what
  * they build from removal. The targets build, sync and verify. Then a compare-and-set on the
@@ -52,6 +55,10 @@ final class ShardMover {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardMover.class);
   private static final Duration MIN_BUILD_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration FAILURE_PENALTY = Duration.ofSeconds(30);
+
+  /** Exceeds the time from a commit to the removal of what it has unlisted. */
+  private static final Duration SPACE_RELEASE_DELAY =
+      ReplicaRemover.REPLACED_LAYOUT_DELAY.plusSeconds(12);
 
   /** A request to {@code target}, which is expected to read from {@code sources}. */
   private record Build(RemoteServer target, BuildRequest request, List<RemoteServer> sources) {}
@@ -64,6 +71,8 @@ final class ShardMover {
   private final Set<RemoteServer> recentlyFailedTargets = new HashSet<>();
   private final Map<RemoteServer, Integer> incomingCounts = new HashMap<>();
   private final Map<RemoteServer, Integer> outgoingCounts = new HashMap<>();
+  private final Map<RemoteServer, Long> incomingBytes = new HashMap<>();
+  private int recentCodeChangeCount;
 
   ShardMover(ProcessContext context, FileServiceClient client, ReplicaMover replicaMover) {
     this.loop = context.environment().getEventLoop();
@@ -74,6 +83,16 @@ final class ShardMover {
 
   int getIncomingCount(RemoteServer server) {
     return incomingCounts.getOrDefault(server, 0);
+  }
+
+  /** Returns the length of all that {@code server} is building. */
+  long getIncomingBytes(RemoteServer server) {
+    return incomingBytes.getOrDefault(server, 0L);
+  }
+
+  /** Returns whether a change of code runs, or may not have freed its old shards yet. */
+  boolean hasRecentCodeChange() {
+    return recentCodeChangeCount > 0;
   }
 
   boolean hasFailedRecently(RemoteServer server) {
@@ -105,6 +124,12 @@ final class ShardMover {
   }
 
   private void countBuild(Build build, int delta) {
+    BuildRequest request = build.request();
+    long length =
+        request.hasShardIndex()
+            ? ErasureCode.fromLayout(request.getLayout()).getShardLength(request.getFileLength())
+            : request.getFileLength();
+    incomingBytes.merge(build.target(), delta * length, Long::sum);
     incomingCounts.merge(build.target(), delta, Integer::sum);
     build.sources().forEach(source -> outgoingCounts.merge(source, delta, Integer::sum));
   }
@@ -121,6 +146,10 @@ final class ShardMover {
     private final Map<Integer, BuildResponse> responses = new TreeMap<>();
     private final List<String> failures = new ArrayList<>();
     private boolean hasChecksumMismatch;
+    private boolean hasParityMismatch;
+
+    /** The committed shards that must match their checksums before the builds read them. */
+    private List<Integer> verifiedSourceIndexes = List.of();
 
     private Change(long fileId, Versioned<FileRecord> stored) {
       this.fileId = fileId;
@@ -146,6 +175,57 @@ final class ShardMover {
         addBuild(
             index, new Build(targets.get(index), request, List.of(sources.get(order.getFirst()))));
       }
+      return executeConversion(code, layout);
+    }
+
+    /**
+     * Replaces the shards with those of {@code code} on {@code targets}, if all of them succeed. No
+     * server stores the whole file.
+     */
+    CompletableFuture<Void> changeCode(
+        ErasureCode code, List<RemoteServer> targets, IntPredicate isIntact) {
+      ShardLayout layout = createLayout(code, targets);
+      List<RemoteServer> sources = client.getDirectory().getServers(file.getShards());
+      List<Integer> order = listIntactShardsFirst(file.getShards(), isIntact);
+      BuildRequest.Builder request =
+          createRequest(layout, sources, order).setSourceLayout(file.getShards());
+      for (int index = 0; index < targets.size(); index++) {
+        addBuild(
+            index, new Build(targets.get(index), request.setShardIndex(index).build(), sources));
+      }
+      // The new shards would agree with each other even if all were computed from a wrong source.
+      verifiedSourceIndexes = order.stream().filter(isIntact::test).toList();
+      recentCodeChangeCount++;
+      return executeConversion(code, layout)
+          .whenComplete(
+              (_, _) -> {
+                loop.schedule(SPACE_RELEASE_DELAY, () -> recentCodeChangeCount--);
+                if (hasParityMismatch) {
+                  deleteBuiltShards(code);
+                }
+              });
+    }
+
+    /** The unlisted shards of a degraded file otherwise stay, and the next attempt reuses them. */
+    private void deleteBuiltShards(ErasureCode code) {
+      builds.forEach(
+          (index, build) -> {
+            var request =
+                FileRequest.newBuilder().setFileId(code.getShardId(fileId, index)).build();
+            Futures.logFailure(
+                build.target().call(FileMethods.DELETE_IF_UNLISTED, request, MIN_BUILD_TIMEOUT),
+                "deleting a rejected shard of fileId=" + fileId);
+          });
+    }
+
+    private static List<Integer> listIntactShardsFirst(ShardLayout layout, IntPredicate isIntact) {
+      return ErasureCode.fromLayout(layout)
+          .streamIndexes()
+          .sorted(Comparator.comparing(index -> !isIntact.test(index)))
+          .toList();
+    }
+
+    private CompletableFuture<Void> executeConversion(ErasureCode code, ShardLayout layout) {
       return execute(
           file.toBuilder().setPendingShards(layout),
           () -> {
@@ -180,11 +260,7 @@ final class ShardMover {
     CompletableFuture<Void> convertToReplicas(
         List<ServerStatus> targets, ShardLayout layout, IntPredicate isIntact) {
       List<RemoteServer> sources = client.getDirectory().getServers(layout);
-      List<Integer> order =
-          ErasureCode.fromLayout(layout)
-              .streamIndexes()
-              .sorted(Comparator.comparing(index -> !isIntact.test(index)))
-              .toList();
+      List<Integer> order = listIntactShardsFirst(layout, isIntact);
       BuildRequest request = createRequest(layout, sources, order).build();
       FileRecord.Builder listed = addReplicas(targets);
       for (ServerStatus target : targets) {
@@ -261,7 +337,8 @@ final class ShardMover {
         return true;
       }
       LOGGER.error(
-          "fileId={} keeps its replicas, because its new shards contradict each other", fileId);
+          "fileId={} keeps its layout, because its new shards contradict each other", fileId);
+      hasParityMismatch = true;
       failures.add("the shards contradict each other");
       return false;
     }
@@ -271,7 +348,9 @@ final class ShardMover {
       return replaceRecord(version, listed)
           .thenCompose(
               listedVersion ->
-                  runBuilds().thenCompose(_ -> commitRecord(listedVersion, outcome.get())))
+                  verifyHolders(verifiedSourceIndexes)
+                      .thenCompose(_ -> failures.isEmpty() ? runBuilds() : Futures.completedVoid())
+                      .thenCompose(_ -> commitRecord(listedVersion, outcome.get())))
           .whenComplete((_, _) -> builds.values().forEach(build -> countBuild(build, -1)));
     }
 
@@ -290,14 +369,20 @@ final class ShardMover {
 
     /** Finds a source that is wrong under valid page checksums, which would fail every rebuild. */
     private CompletableFuture<Void> verifyHolders() {
+      return verifyHolders(
+          IntStream.range(0, file.getShards().getChecksumsCount()).boxed().toList());
+    }
+
+    /** A holder rebuilds its shard if that differs from its checksum. */
+    private CompletableFuture<Void> verifyHolders(List<Integer> indexes) {
       List<RemoteServer> holders = client.getDirectory().getServers(file.getShards());
       return Futures.awaitAll(
-          IntStream.range(0, holders.size())
-              .mapToObj(
+          indexes.stream()
+              .map(
                   index ->
                       runBuild(
-                          index,
-                          planShardBuild(index, holders.get(index), other -> other != index)))
+                          planShardBuild(index, holders.get(index), other -> other != index),
+                          _ -> {}))
               .toList());
     }
 
@@ -308,7 +393,16 @@ final class ShardMover {
       var mountIds = new HashMap<Integer, Optional<Long>>();
       builds.keySet().forEach(index -> mountIds.put(index, findMountId(index)));
       return Futures.awaitAll(
-              builds.entrySet().stream().map(it -> runBuild(it.getKey(), it.getValue())).toList())
+              builds.entrySet().stream()
+                  .map(
+                      it ->
+                          runBuild(it.getValue(), response -> responses.put(it.getKey(), response)))
+                  .toList())
+          // The free space in a status must include a build before its reservation ends.
+          .thenCompose(
+              _ ->
+                  Futures.awaitAll(
+                      builds.values().stream().map(it -> it.target().probeStatus()).toList()))
           .thenRun(
               () ->
                   responses
@@ -320,7 +414,7 @@ final class ShardMover {
       return requireNonNull(builds.get(index)).target().getStatus().map(ServerStatus::getMountId);
     }
 
-    private CompletableFuture<Void> runBuild(int index, Build build) {
+    private CompletableFuture<Void> runBuild(Build build, Consumer<BuildResponse> responseHandler) {
       RemoteServer target = build.target();
       // All running builds may share one server's repair rate.
       Duration timeout =
@@ -330,7 +424,7 @@ final class ShardMover {
                   / repairBytesPerSecond.get());
       return replicaMover
           .abortOnServerFailure(target, target.call(FileMethods.BUILD, build.request(), timeout))
-          .thenAccept(response -> responses.put(index, response))
+          .thenAccept(responseHandler)
           .exceptionallyCompose(
               failure -> {
                 hasChecksumMismatch |= StoreException.getCode(failure) == ErrorCode.CORRUPTED;

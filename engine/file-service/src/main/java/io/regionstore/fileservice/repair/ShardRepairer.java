@@ -5,6 +5,7 @@ import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.fileservice.catalog.ShardLayouts;
 import io.regionstore.fileservice.client.RemoteServer;
 import io.regionstore.fileservice.client.ServerDirectory;
+import io.regionstore.fileservice.erasure.ErasureCode;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.runtime.Futures;
@@ -22,10 +23,13 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * Chooses servers for the shards that are lost, damaged or misplaced. A file returns to replicas if
- * the operator has left the cluster with fewer failure domains than the file has shards.
+ * Chooses servers for the shards that are lost, damaged or misplaced. If the cluster has fewer
+ * usable failure domains than a file has shards, the file takes a narrower code, or else replicas.
  */
 final class ShardRepairer {
+  /** A new layout rewrites the whole file, so it waits longer than the rebuild of one shard. */
+  private static final int LAYOUT_CHANGE_DELAY_FACTOR = 4;
+
   private final ServerDirectory directory;
   private final ShardMover mover;
   private final Supplier<Duration> repairDelay;
@@ -36,21 +40,24 @@ final class ShardRepairer {
     this.repairDelay = repairDelay;
   }
 
-  CompletableFuture<Void> repairFile(long fileId, FileRecord file, ShardHealth health) {
+  CompletableFuture<Void> repairFile(ReplicaInventory inventory, long fileId, FileRecord file) {
+    ShardHealth health = inventory.getServers().assessShards(fileId, file);
+    var targets = new LayoutTargets(directory, mover, inventory, fileId, file.getSealedLength());
     // The second plan sees the builds that other files have started during the read of the record.
-    return planRepair(file, health).isEmpty()
+    return planRepair(file, health, targets).isEmpty()
         ? Futures.completedVoid()
         : mover.changeFile(
             fileId,
             file,
             change ->
-                planRepair(file, health)
+                planRepair(file, health, targets)
                     .map(plan -> plan.apply(change))
                     .orElseGet(Futures::completedVoid));
   }
 
   /** Lists replicas from {@code copies}. Repair and conversion then continue as for any file. */
-  CompletableFuture<Void> restoreFile(long fileId, FileRecord file, UnlistedCopies copies) {
+  CompletableFuture<Void> restoreFile(
+      ReplicaInventory inventory, long fileId, FileRecord file, UnlistedCopies copies) {
     return mover.changeFile(
         fileId,
         file,
@@ -58,7 +65,9 @@ final class ShardRepairer {
             switch (copies) {
               case UnlistedCopies.Replicas(var holders) -> change.relistReplicas(holders);
               case UnlistedCopies.Shards(var layout, var intactIndexes) -> {
-                List<ServerStatus> targets = chooseReplicaTargets();
+                List<ServerStatus> targets =
+                    new LayoutTargets(directory, mover, inventory, fileId, file.getSealedLength())
+                        .chooseReplicaTargets(LayoutTargets.DEFAULT_MARGIN);
                 yield targets.isEmpty()
                     ? Futures.completedVoid()
                     : change.convertToReplicas(targets, layout, intactIndexes::contains);
@@ -67,18 +76,30 @@ final class ShardRepairer {
   }
 
   private Optional<Function<ShardMover.Change, CompletableFuture<Void>>> planRepair(
-      FileRecord file, ShardHealth health) {
+      FileRecord file, ShardHealth health, LayoutTargets layoutTargets) {
     IntPredicate isIntact = index -> health.states().get(index).isIntact();
     if (!health.isHealthy() && hasEnoughSources(health)) {
-      List<ServerStatus> replicaTargets =
-          directory.countMemberDomains() < health.code().getShardCount()
-              ? chooseReplicaTargets()
-              : List.of();
-      if (replicaTargets.size() == FileRecords.REPLICA_COUNT) {
-        return Optional.of(
-            change -> change.convertToReplicas(replicaTargets, file.getShards(), isIntact));
+      int domainCount = countUsableDomains();
+      boolean needsOtherLayout = domainCount < health.code().getShardCount();
+      if (needsOtherLayout) {
+        Optional<ErasureCode> code = ErasureCode.selectFittingCode(domainCount);
+        Optional<List<RemoteServer>> shardTargets = code.flatMap(layoutTargets::chooseShardTargets);
+        if (shardTargets.isPresent()) {
+          return Optional.of(
+              change -> change.changeCode(code.orElseThrow(), shardTargets.get(), isIntact));
+        }
+        List<ServerStatus> replicaTargets =
+            layoutTargets.chooseReplicaTargets(LayoutTargets.REPLICA_MARGIN);
+        if (replicaTargets.size() == FileRecords.REPLICA_COUNT) {
+          return Optional.of(
+              change -> change.convertToReplicas(replicaTargets, file.getShards(), isIntact));
+        }
       }
       Map<Integer, RemoteServer> targetsByIndex = chooseShardTargets(health);
+      if (needsOtherLayout && health.countEquivalentCopies() > 1) {
+        // A shard that is only temporary must not take the space for the new layouts.
+        targetsByIndex.values().removeIf(it -> !layoutTargets.hasSpaceForShard(it, health.code()));
+      }
       if (!targetsByIndex.isEmpty()) {
         return Optional.of(change -> change.moveShards(targetsByIndex, isIntact));
       }
@@ -99,19 +120,17 @@ final class ShardRepairer {
         >= health.code().getDataShardCount();
   }
 
-  private List<ServerStatus> chooseReplicaTargets() {
-    // Replicas take twice the space of shards, and must not take the last of it.
-    Predicate<ServerStatus> isUnfit = it -> it.getIsSpaceLow() || it.getHasInvalidCertificate();
-    Comparator<RemoteServer> order =
-        Comparator.<RemoteServer, Boolean>comparing(
-                it -> it.getStatus().filter(isUnfit).isPresent())
-            .thenComparing(mover::hasFailedRecently)
-            .thenComparingInt(mover::getIncomingCount);
-    return directory
-        .chooseServers(FileKind.STORE_FILE, FileRecords.REPLICA_COUNT, List.of(), order)
-        .stream()
-        .filter(isUnfit.negate())
-        .toList();
+  /** Counts the domains with a member whose disk works, or that may only be restarting. */
+  private int countUsableDomains() {
+    Duration delay = repairDelay.get().multipliedBy(LAYOUT_CHANGE_DELAY_FACTOR);
+    Predicate<RemoteServer> isUsable =
+        server -> server.isResponsive() ? server.isOperational() : !server.isUnresponsiveFor(delay);
+    return (int)
+        directory.getMemberDomainsByName().entrySet().stream()
+            .filter(entry -> isUsable.test(directory.getServer(entry.getKey())))
+            .map(Map.Entry::getValue)
+            .distinct()
+            .count();
   }
 
   private Map<Integer, RemoteServer> chooseShardTargets(ShardHealth health) {

@@ -27,9 +27,9 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * One {@link BuildRequest} in progress: a shard from replicas or from shards, or a replica from
- * shards. The result gets its permanent name only after it has been read back from the disk and
- * compared with the checksums of the conversion. Owned by the event loop.
+ * One {@link BuildRequest} in progress: a shard from replicas or from shards of any code, or a
+ * replica from shards. The result gets its permanent name only after it has been read back from the
+ * disk and compared with the checksums of the conversion. Owned by the event loop.
  */
 final class ShardBuild {
   /** A computed byte takes up to six from the network, so it counts twice in the repair rate. */
@@ -42,6 +42,9 @@ final class ShardBuild {
   private final BuildRequest request;
   private final ErasureCode code;
   private final long shardLength;
+
+  /** The code of the sources, if they are shards. */
+  private final ErasureCode sourceCode;
 
   /** Indexes into the request's source addresses. A source that fails moves to the end. */
   private final List<Integer> sourceIndexes;
@@ -59,6 +62,8 @@ final class ShardBuild {
     this.request = request;
     this.code = ErasureCode.fromLayout(request.getLayout());
     this.shardLength = code.getShardLength(request.getFileLength());
+    this.sourceCode =
+        request.hasSourceLayout() ? ErasureCode.fromLayout(request.getSourceLayout()) : code;
     this.sourceIndexes = new ArrayList<>(request.getSourceIndexesList());
   }
 
@@ -115,7 +120,7 @@ final class ShardBuild {
 
   private RangeSource selectContent() {
     if (!request.hasShardIndex()) {
-      return RangeSource.joinShards(shardLength, this::openShard);
+      return joinSourceShards();
     }
     int shardIndex = request.getShardIndex();
     if (!isConversion()) {
@@ -123,10 +128,12 @@ final class ShardBuild {
     }
     List<RangeSource> slices =
         sliceFile(
-            (offset, length) ->
-                readFromReplicas(
-                    new RangeRequest(request.getFileId(), offset, length),
-                    List.copyOf(sourceIndexes)));
+            request.hasSourceLayout()
+                ? joinSourceShards()
+                : (offset, length) ->
+                    readFromReplicas(
+                        new RangeRequest(request.getFileId(), offset, length),
+                        List.copyOf(sourceIndexes)));
     if (shardIndex < slices.size()) {
       return slices.get(shardIndex);
     }
@@ -136,6 +143,11 @@ final class ShardBuild {
                 ranges ->
                     Futures.computeInBackground(
                         environment, () -> code.encodeShard(shardIndex, ranges)));
+  }
+
+  private RangeSource joinSourceShards() {
+    return RangeSource.joinShards(
+        sourceCode.getShardLength(request.getFileLength()), this::openShard);
   }
 
   private List<RangeSource> sliceFile(RangeSource file) {
@@ -148,19 +160,19 @@ final class ShardBuild {
     return (offset, length) -> {
       var indexes = new ArrayList<>(sourceIndexes);
       // A shard that a decode would read anyway is read alone.
-      if (indexes.subList(0, code.getDataShardCount()).remove(Integer.valueOf(shardIndex))) {
+      if (indexes.subList(0, sourceCode.getDataShardCount()).remove(Integer.valueOf(shardIndex))) {
         indexes.addFirst(shardIndex);
       }
       return new ShardRead(
               environment,
-              code,
+              sourceCode,
               shardIndex,
               indexes,
               index ->
                   readSource(
                       index,
                       new RangeRequest(
-                          code.getShardId(request.getFileId(), index), offset, length)))
+                          sourceCode.getShardId(request.getFileId(), index), offset, length)))
           .start();
     };
   }

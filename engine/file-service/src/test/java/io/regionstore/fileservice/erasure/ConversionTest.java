@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -197,6 +198,22 @@ class ConversionTest {
     fixture.cluster.runForSeconds(30);
 
     assertThat(fixture.getRecord(fileId).hasShards()).isFalse();
+  }
+
+  /** A majority proves nothing, because repair may have copied the wrong replica. */
+  @Test
+  @Tag("expected-failure")
+  void reportsAndReplacesReplicaThatDiffersUnderValidPageChecksums() throws IOException {
+    long fileId = fixture.writeFile(FILE_LENGTH);
+    Node holder = fixture.cluster.getReplicaNodes(fixture.client, fileId).getFirst();
+    String replicaName = holder.findReplicaName(fileId).orElseThrow();
+    ShardFixture.invertFirstByte(holder, fileId);
+
+    fixture.startMaster();
+    fixture.cluster.runForSeconds(120);
+
+    assertThat(holder.findReplicaName(fileId)).contains(replicaName);
+    assertThat(fixture.checkHealth().underReplicatedFileCount()).isZero();
   }
 
   @Test

@@ -93,7 +93,7 @@ class DegradedReadTest {
     var network = fixture.simulation.getNetwork();
     network.limitBandwidth(
         (_, destination) -> destination.equals(fixture.client.process().getAddress()),
-        readCount * length * 10L / 13);
+        10L * readCount * length / 13);
     NetworkRule calls =
         network.delayMessages(
             NetworkRule.matchRequests(FileMethods.READ_SMALL)

@@ -1,0 +1,198 @@
+package io.regionstore.fileservice.erasure;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.fileservice.FileMethods;
+import io.regionstore.fileservice.FileServiceSettings;
+import io.regionstore.fileservice.SimulatedFileCluster.Node;
+import io.regionstore.fileservice.catalog.ShardLayouts;
+import io.regionstore.simulation.NetworkRule;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Repair in a cluster that has fewer failure domains left than its files have shards. */
+class ShrunkClusterTest {
+  private static final int FILE_LENGTH = 2_000_001;
+  private static final long RESERVED_BYTES = 1 << 20;
+
+  private ShardFixture fixture = createFixture(1);
+
+  /** With four lost servers, the files need replicas. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, 2, 53, declared",
+    "2, 2, 70, declared",
+    "3, 2, 70, dead",
+    "4, 2, 70, decommissioned",
+    "5, 3, 55, dead",
+    "6, 4, 25, decommissioned"
+  })
+  void convergesAboveReservedSpace(long seed, int lostCount, int usedPercent, String loss) {
+    fixture = createFixture(seed);
+    IntStream.range(0, 40).forEach(_ -> fixture.writeFile(FILE_LENGTH));
+    fixture.convertFiles();
+    removeServers(fixture.cluster.nodes.subList(0, 1), loss);
+    fixture.startMaster();
+    fixture.waitUntil(this::isHealthy);
+    fixture.cluster.runForSeconds(10);
+    List<Node> remainingNodes = fixture.cluster.nodes.subList(lostCount, 10);
+    remainingNodes.forEach(
+        node -> node.disk.setCapacityBytes(node.disk.getUsedBytes() * 100 / usedPercent));
+
+    removeServers(fixture.cluster.nodes.subList(1, lostCount), loss);
+
+    for (int seconds = 0; !isHealthy(); seconds++) {
+      assertThat(seconds).isLessThan(900);
+      assertThat(remainingNodes).allMatch(node -> node.disk.getFreeBytes() >= RESERVED_BYTES);
+      fixture.cluster.runForSeconds(1);
+    }
+    fixture.cluster.nodes.subList(0, lostCount).forEach(node -> node.process.kill());
+    fixture.waitUntil(() -> fixture.listDiskFiles().size() == 40 * (lostCount < 4 ? 7 : 3));
+    fixture.assertContents();
+  }
+
+  @Test
+  void keepsSpaceFreeIfReplicasDoNotFit() {
+    IntStream.range(0, 40).forEach(_ -> fixture.writeFile(FILE_LENGTH));
+    fixture.convertFiles();
+    List<Node> remainingNodes = fixture.cluster.nodes.subList(4, 10);
+    remainingNodes.forEach(node -> node.disk.setCapacityBytes(2 * node.disk.getUsedBytes()));
+    removeServers(fixture.cluster.nodes.subList(0, 4), "decommissioned");
+
+    fixture.startMaster();
+
+    for (int seconds = 0; seconds < 300; seconds++) {
+      fixture.cluster.runForSeconds(1);
+      assertThat(remainingNodes).allMatch(node -> node.disk.getFreeBytes() >= RESERVED_BYTES);
+    }
+    assertThat(fixture.checkHealth().underReplicatedFileCount()).isBetween(1, 39);
+    fixture.assertContents();
+  }
+
+  @Test
+  void reusesShardsOfFailedAttempts() {
+    long fileId = fixture.writeConvertedFile(FILE_LENGTH);
+    removeServers(listHolders(fileId, 2), "declared");
+    NetworkRule droppedReplies =
+        fixture
+            .simulation
+            .getNetwork()
+            .dropMessages(
+                NetworkRule.matchReplies(FileMethods.BUILD)
+                    .and(_ -> fixture.listDiskFiles().size() > 7));
+    fixture.startMaster();
+    fixture.cluster.runForSeconds(20);
+    assertThat(fixture.listDiskFiles()).hasSize(14);
+    droppedReplies.remove();
+
+    fixture.waitUntil(() -> fixture.getRecord(fileId).getShards().getDataShardCount() == 4);
+
+    assertThat(fixture.listDiskFiles()).hasSize(14);
+    fixture.waitUntilConverted();
+    fixture.assertContents();
+  }
+
+  @Test
+  void computesNoShardFromSourceThatDiffersFromItsChecksum() throws IOException {
+    long fileId = fixture.writeConvertedFile(FILE_LENGTH);
+    ShardFixture.invertFirstByte(fixture.getHolder(fileId, 3), fixture.getShardId(fileId, 3));
+    removeServers(listHolders(fileId, 2), "declared");
+
+    fixture.convertFiles();
+
+    assertThat(ShardLayouts.getServerNames(fixture.getRecord(fileId).getShards())).hasSize(7);
+    fixture.assertContents();
+  }
+
+  @Test
+  void keepsCodeWhileServersMayBeRestarting() {
+    long fileId = fixture.writeConvertedFile(FILE_LENGTH);
+    removeServers(listHolders(fileId, 2), "dead");
+
+    fixture.startMaster();
+    fixture.cluster.runForSeconds(50);
+
+    assertThat(fixture.getRecord(fileId).getShards().getDataShardCount()).isEqualTo(6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void readsWithoutCoordinatorsAtAnyTimeAfterDrain(int drainedCount) {
+    long fileId = fixture.writeConvertedFile(100_001);
+    fixture.assertContents();
+    removeServers(listHolders(fileId, drainedCount), "decommissioned");
+    fixture.startMaster();
+
+    for (int seconds = 0; seconds < 90; seconds += 5) {
+      if (seconds % 30 == 0) {
+        fixture.client.files().retainCachedFiles(Set.of(fileId));
+      }
+      fixture.cluster.runForSeconds(5);
+      if (seconds >= 15) {
+        fixture.simulation.getCoordination().setAvailable(false);
+        fixture.assertContents();
+        fixture.simulation.getCoordination().setAvailable(true);
+      }
+    }
+    assertThat(fixture.listDiskFiles()).hasSize(drainedCount == 2 ? 7 : 3);
+  }
+
+  @Test
+  void reloadsRecordWhoseServersGiveNoSignOfItsChange() {
+    long fileId = fixture.writeConvertedFile(100_001);
+    fixture.assertContents();
+    List<Node> drainedNodes = listHolders(fileId, 2);
+    removeServers(drainedNodes, "decommissioned");
+    fixture.startMaster();
+    fixture.waitUntil(() -> fixture.listDiskFiles().size() == 7);
+    drainedNodes.forEach(it -> it.restartWithSetting(FileServiceSettings.DECOMMISSION, "false"));
+    fixture.cluster.runForSeconds(10);
+
+    fixture.client.files().retainCachedFiles(Set.of(fileId));
+    fixture.simulation.runFor(Duration.ofSeconds(1));
+    fixture.simulation.getCoordination().setAvailable(false);
+
+    fixture.assertContents();
+  }
+
+  private static ShardFixture createFixture(long seed) {
+    return new ShardFixture(
+        seed,
+        10,
+        Map.of(
+            FileServiceSettings.RESERVED_SPACE.key(),
+            RESERVED_BYTES + "B",
+            FileServiceSettings.RECYCLED_SPACE.key(),
+            "1B"));
+  }
+
+  private boolean isHealthy() {
+    return fixture.checkHealth().underReplicatedFileCount() == 0;
+  }
+
+  private List<Node> listHolders(long fileId, int count) {
+    return IntStream.range(0, count).mapToObj(index -> fixture.getHolder(fileId, index)).toList();
+  }
+
+  private void removeServers(List<Node> nodes, String loss) {
+    for (Node node : nodes) {
+      if (loss.equals("decommissioned")) {
+        node.restartWithSetting(FileServiceSettings.DECOMMISSION, "true");
+      } else {
+        node.process.kill();
+      }
+      if (loss.equals("declared")) {
+        fixture.cluster.await(fixture.client.files().declareServerLost(node.name));
+      }
+    }
+    fixture.cluster.runForSeconds(3);
+  }
+}
