@@ -30,7 +30,14 @@ public final class WallClockJumpDetector {
 
   /** Returns the size of the jump, or 0. */
   public long measureJumpMicros() {
-    return ClusterTimes.filterForwardStep(readOffsetMicros() - votedOffsetMicros);
+    return computeJumpMicros(readOffsetMicros());
+  }
+
+  /**
+   * As {@link #measureJumpMicros}, for a caller that has read the wall and then monotonic clock.
+   */
+  public long computeJumpMicros(long offsetMicros) {
+    return ClusterTimes.filterForwardStep(offsetMicros - votedOffsetMicros);
   }
 
   /** Records a vote whose readings all follow the monotonic time {@code startMicros}. */

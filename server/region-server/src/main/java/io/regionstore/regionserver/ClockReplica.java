@@ -17,6 +17,7 @@ import java.util.function.LongSupplier;
 final class ClockReplica {
   private static final long NO_OFFSET = Long.MIN_VALUE;
 
+  private final LongSupplier wallClockMicros;
   private final LongSupplier monotonicNanos;
   private final WallClockJumpDetector jumpDetector;
   private long offsetMicros = NO_OFFSET;
@@ -35,6 +36,7 @@ final class ClockReplica {
   private long maxLagMicros = Long.MAX_VALUE;
 
   ClockReplica(LongSupplier wallClockMicros, LongSupplier monotonicNanos) {
+    this.wallClockMicros = wallClockMicros;
     this.monotonicNanos = monotonicNanos;
     jumpDetector = new WallClockJumpDetector(wallClockMicros, monotonicNanos);
   }
@@ -53,8 +55,9 @@ final class ClockReplica {
     if (offsetMicros == NO_OFFSET) {
       return ClusterTimes.createWithoutSteps(0);
     }
-    long jumpMicros = jumpDetector.measureJumpMicros();
+    long wallMicros = wallClockMicros.getAsLong();
     long nowMicros = getMonotonicMicros();
+    long jumpMicros = jumpDetector.computeJumpMicros(wallMicros - nowMicros);
     return new ClusterTimes(
         nowMicros + offsetMicros,
         nowMicros + erasureOffsetMicros,
