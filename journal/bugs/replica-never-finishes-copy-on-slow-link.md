@@ -10,7 +10,8 @@
 The same copy now ended after 110 s and 122 MB, on a busy machine.
 
 **Wrong turns.** The first fix gave the long timeout only to the segment that had timed out. On a link that needs over 10 s for one page per host, every segment then lost a page first, which a later run of the test showed.
-Before that, both tests first failed with the fix. The simulated transport did not extend a timeout while a response arrived, as the real one does.
+Other seeds then showed that the client's search for another owner, which starts after 100 ms without a response, took up to 70% of a link of 100 KiB/s. A page on a slow link no longer starts it.
+Before all that, both tests first failed with the fix. The simulated transport did not extend a timeout while a response arrived, as the real one does.
 
 **Cost.** An unreachable region server shows in the status after 20 s instead of 10. A row that needs over 2 minutes on the link, which is a client's longest timeout, still fails.
 

@@ -40,10 +40,11 @@ public interface OperatorClient extends RegionStoreClient {
 
   /**
    * Reads one page of the change stream that feeds {@code source}'s replica. Called on the event
-   * loop. {@code isSmall} tells that the cursor was caught up a moment ago.
+   * loop. {@code isSmall} tells that the cursor was caught up a moment ago, and {@code isLinkSlow}
+   * that a response may take seconds.
    */
   CompletableFuture<ChangeStreamPage> readSourcePage(
-      ReplicaSource source, ChangeCursor cursor, boolean isSmall);
+      ReplicaSource source, ChangeCursor cursor, boolean isSmall, boolean isLinkSlow);
 
   /** The result of {@link #alterTableWithUndo}. */
   record Alteration(TableDefinition table, List<SnapshotInfo> undoSnapshots) {}

@@ -253,10 +253,11 @@ final class DefaultAsyncTable implements AsyncTable {
   }
 
   CompletableFuture<ChangeStreamPage> readSourcePage(
-      long replicationId, ChangeCursor cursor, boolean isSmall) {
+      long replicationId, ChangeCursor cursor, boolean isSmall, boolean isLinkSlow) {
     return changeFetcher.readPage(
         ChangeQuery.newBuilder().setCursor(cursor).build(),
         isSmall,
+        isLinkSlow,
         schema -> {
           if (!Replicas.hasTarget(schema.getMessage(), replicationId)) {
             throw new InvalidRequestException(

@@ -171,9 +171,9 @@ public final class DefaultClient implements GatewayClient, OperatorClient {
 
   @Override
   public CompletableFuture<ChangeStreamPage> readSourcePage(
-      ReplicaSource source, ChangeCursor cursor, boolean isSmall) {
+      ReplicaSource source, ChangeCursor cursor, boolean isSmall, boolean isLinkSlow) {
     return getCachedTable(source.getTableName(), CallerIdentity.SELF)
-        .readSourcePage(source.getReplicationId(), cursor, isSmall);
+        .readSourcePage(source.getReplicationId(), cursor, isSmall, isLinkSlow);
   }
 
   @Override

@@ -340,7 +340,7 @@ public final class CallTracker {
         operation.retryCause = REROUTE_CAUSE;
         router.route(operation);
         hasRerouted = true;
-      } else if (isServerUnresponsive) {
+      } else if (isServerUnresponsive && !operation.expectsSlowResponse()) {
         router.locator.refreshLocation(operation);
       }
     }

@@ -79,6 +79,11 @@ public abstract class Operation {
    */
   public abstract void sendAttempt(Schema schema, Address owner);
 
+  /** Returns whether a late response is expected, and so is no reason to look for another owner. */
+  public boolean expectsSlowResponse() {
+    return false;
+  }
+
   /** Reports the final failure. Only {@link TableRouter} calls it, at most once. */
   public abstract void reportFailure(RegionStoreException failure);
 

@@ -44,7 +44,17 @@ public final class ChangeFetcher {
    */
   public CompletableFuture<ChangeStreamPage> readPage(
       ChangeQuery query, boolean isSmall, Consumer<Schema> schemaCheck, CallerScope scope) {
-    var read = new PageRead(query, isSmall, schemaCheck, scope);
+    return readPage(query, isSmall, /* isLinkSlow= */ false, schemaCheck, scope);
+  }
+
+  /** With {@code isLinkSlow}, no lookups compete with the page until its attempt has failed. */
+  public CompletableFuture<ChangeStreamPage> readPage(
+      ChangeQuery query,
+      boolean isSmall,
+      boolean isLinkSlow,
+      Consumer<Schema> schemaCheck,
+      CallerScope scope) {
+    var read = new PageRead(query, isSmall, isLinkSlow, schemaCheck, scope);
     router.start(read);
     return read.result;
   }
@@ -88,18 +98,30 @@ public final class ChangeFetcher {
     final CompletableFuture<ChangeStreamPage> result = new CompletableFuture<>();
     final ChangeQuery query;
     private final boolean isSmall;
+    private final boolean isLinkSlow;
     private final Consumer<Schema> schemaCheck;
 
-    PageRead(ChangeQuery query, boolean isSmall, Consumer<Schema> schemaCheck, CallerScope scope) {
+    PageRead(
+        ChangeQuery query,
+        boolean isSmall,
+        boolean isLinkSlow,
+        Consumer<Schema> schemaCheck,
+        CallerScope scope) {
       super(query.getCursor().getStartKey().toByteArray(), /* isReverse= */ false, scope);
       this.query = query;
       this.isSmall = isSmall;
+      this.isLinkSlow = isLinkSlow;
       this.schemaCheck = schemaCheck;
     }
 
     @Override
     public boolean isWrite() {
       return false;
+    }
+
+    @Override
+    public boolean expectsSlowResponse() {
+      return isLinkSlow && retryCause == null;
     }
 
     @Override

@@ -83,7 +83,7 @@ final class SegmentReader {
     return replicator
         .getClients()
         .getClient(source)
-        .readSourcePage(source, beyondHead, /* isSmall= */ true)
+        .readSourcePage(source, beyondHead, /* isSmall= */ true, /* isLinkSlow= */ false)
         .thenApply(
             _ -> {
               needsProbe = false;
@@ -118,10 +118,9 @@ final class SegmentReader {
     SourceClients clients = replicator.getClients();
     ReplicaClock requestTime = ReplicaAccess.readClock(host);
     long startNanos = loop.getMonotonicNanos();
-    return (needsLongTimeout || window.mayBeSlow()
-            ? clients.getLongTimeoutClient(source)
-            : clients.getClient(source))
-        .readSourcePage(source, cursor, isSmall)
+    boolean isLinkSlow = needsLongTimeout || window.mayBeSlow();
+    return (isLinkSlow ? clients.getLongTimeoutClient(source) : clients.getClient(source))
+        .readSourcePage(source, cursor, isSmall, isLinkSlow)
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
