@@ -13,4 +13,4 @@ A master that reaches no region server also [gives no verdict any more](partitio
 
 **Remains.** A master that is deposed between its barrier and its fence still fences that server, on which it had reached a verdict while it held the term.
 
-**Tests.** `PartialPartitionTest#deposedMasterFencesNoHealthyServerAfterPartition`, which was an expected failure, and `LastingPartitionTest#deposedMasterThatReachesOneServerFencesNoOther`.
+**Tests.** `PartialPartitionTest#deposedMasterFencesNoHealthyServerAfterPartition`, which was an expected failure, and `LastingPartitionTest#deposedMasterThatReachesOneServerFencesNoOther`. That one also passes without the barrier, so `#fencesDeadServerOnlyAfterReadBarrierHasConfirmedTerm` checks the order itself.

@@ -10,7 +10,9 @@ import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
 import io.regionstore.faulttest.simulation.SimulatedCluster;
 import io.regionstore.metadata.MasterRegistry;
+import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.runtime.Futures;
+import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.SimulatedNetwork;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
@@ -221,6 +223,27 @@ class LastingPartitionTest {
 
     assertServesWithStableTerm();
     assertThat(listEpochs()).isEqualTo(epochs);
+  }
+
+  @Test
+  void fencesDeadServerOnlyAfterReadBarrierHasConfirmedTerm() {
+    startCluster();
+    standby.getProcess().kill();
+    List<String> logMethodNames = List.of("AppendLogSegment", "ConfirmLogSegment");
+    NetworkRule logCalls =
+        network.dropMessages(
+            message ->
+                message.source().equals(leader.getAddress())
+                    && logMethodNames.contains(message.method().name()));
+    // A server registers again once its log is fenced.
+    NetworkRule registrations = script.countRequests(ClusterMethods.REGISTER);
+
+    setLink(leader, servers.getFirst(), Link.DROPPING);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(registrations.getMatchCount()).isZero();
+    logCalls.remove();
+    simulation.runUntil(() -> registrations.getMatchCount() > 0, RECOVERY_TIMEOUT);
   }
 
   @Test
