@@ -5,6 +5,8 @@ import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.client.RegionInfo;
+import io.regionstore.client.Retention;
+import io.regionstore.client.TableChange;
 import io.regionstore.client.UndoMode;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -244,6 +247,42 @@ class LastingPartitionTest {
     assertThat(registrations.getMatchCount()).isZero();
     logCalls.remove();
     simulation.runUntil(() -> registrations.getMatchCount() > 0, RECOVERY_TIMEOUT);
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void keepsServersDuringSchemaChangeOnOnlyMasterThatIsCutOff() {
+    startCluster();
+    List<Long> epochs = listEpochs();
+    standby.getProcess().kill();
+    setLinks(leader, servers, Link.DROPPING, Link.DROPPING);
+    simulation.runFor(Duration.ofSeconds(15));
+
+    var change = List.<TableChange>of(new TableChange.AddFamily("new", Retention.KEEP_ALL));
+    var _ = script.admin.alterTable(TABLE, change);
+    simulation.runFor(Duration.ofSeconds(20));
+    network.healAll();
+    assertRowsAreServed();
+
+    assertThat(listEpochs()).isNotEqualTo(epochs);
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void startsNewClusterWhoseFirstMasterNoServerCanCall() {
+    simulation = new Simulation(1);
+    network = simulation.getNetwork();
+    var cluster = new SimulatedCluster(simulation, Map.of());
+    servers = cluster.getNodes(Node.Role.REGION_SERVER);
+    servers.forEach(server -> server.getProcess().kill());
+    simulation.runFor(Duration.ofSeconds(5));
+    leader = cluster.getActiveMaster();
+
+    setLinks(leader, servers, Link.DROPPING, Link.DROPPING);
+    servers.forEach(Node::start);
+    simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(cluster.getActiveMaster()).isEqualTo(leader);
   }
 
   @Test
