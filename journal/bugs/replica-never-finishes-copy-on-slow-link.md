@@ -7,7 +7,7 @@
 **Cause.** Each shard requested 32 pages at once, with a timeout of 10 s. Late responses were discarded, and the retries queued behind them.
 
 **Fix.** A window per source starts at 2 pages, grows with responses within 1 s, and is halved by those above 2.5 s. After such a response, or a timeout and a successful probe, the source's pages get 2 minutes. Only a repeated failure makes the status `failing`.
-The same copy now ended after 110 s and 122 MB, on a busy machine.
+The same copy now ended after 89 s and 101 MB, on a busy machine.
 
 **Wrong turns.** The first fix gave the long timeout only to the segment that had timed out. On a link that needs over 10 s for one page per host, every segment then lost a page first, which a later run of the test showed.
 Other seeds then showed that the client's search for another owner, which starts after 100 ms without a response, took up to 70% of a link of 100 KiB/s. A page on a slow link no longer starts it.
