@@ -4,9 +4,9 @@ import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Recognizes a JSON object up to the member that follows the first top-level member with a given
- * name, which is as far as a parser validates it. Exponents, Unicode escapes, characters of 4 bytes
- * and names that are not plain ASCII are left to the parser. Not thread-safe.
+ * Recognizes a JSON object, whose number is its first top-level member with a given name.
+ * Exponents, Unicode escapes, characters of 4 bytes and names that are not plain ASCII are left to
+ * the parser. Not thread-safe.
  */
 final class JsonSyntax extends NumberSyntax<JsonSyntax.State> {
   /** Far below the parser's limit. */
@@ -30,8 +30,8 @@ final class JsonSyntax extends NumberSyntax<JsonSyntax.State> {
     CONTINUATION_BYTE,
     KEYWORD,
     SEPARATOR,
-    /** The remaining text is not examined. */
-    ANYTHING,
+    /** Only whitespace may follow. */
+    END,
     UNSUPPORTED
   }
 
@@ -53,7 +53,7 @@ final class JsonSyntax extends NumberSyntax<JsonSyntax.State> {
   record State(Mode mode, Member member, int nesting, int matchedLength, int counter) {}
 
   private static final State INITIAL_STATE = new State(Mode.OBJECT, Member.EARLIER, 1, MISMATCH, 0);
-  private static final State FINAL_STATE = new State(Mode.ANYTHING, Member.FOLLOWING, 1, 0, 0);
+  private static final State FINAL_STATE = new State(Mode.END, Member.FOLLOWING, 1, 0, 0);
 
   private final byte[] targetName;
 
@@ -80,7 +80,6 @@ final class JsonSyntax extends NumberSyntax<JsonSyntax.State> {
   @Override
   @Nullable State skipField(State state, TokenDecoder token) {
     return switch (state.mode) {
-      case ANYTHING -> state;
       case STRING_CONTENT -> token.printsOnlyWordCharacters() ? state : null;
       case NAME_CONTENT -> {
         byte[] text = token.printConstantField();
@@ -101,7 +100,7 @@ final class JsonSyntax extends NumberSyntax<JsonSyntax.State> {
 
   @Override
   boolean isComplete(State state) {
-    return state.mode == Mode.ANYTHING;
+    return state.mode == Mode.END;
   }
 
   private @Nullable State skipText(State state, byte[] text, int offset, int length) {
@@ -110,13 +109,13 @@ final class JsonSyntax extends NumberSyntax<JsonSyntax.State> {
     nesting = state.nesting;
     matchedLength = state.matchedLength;
     counter = state.counter;
-    for (int index = 0; index < length && mode != Mode.ANYTHING; index++) {
+    for (int index = 0; index < length; index++) {
       mode = skipByte(mode, text[offset + index] & 0xff);
       if (mode == Mode.UNSUPPORTED) {
         return null;
       }
     }
-    return mode == Mode.ANYTHING
+    return mode == Mode.END
         ? FINAL_STATE
         : new State(mode, member, nesting, matchedLength, counter);
   }
@@ -149,7 +148,7 @@ final class JsonSyntax extends NumberSyntax<JsonSyntax.State> {
     if ((mode == Mode.FIRST_NAME || mode == Mode.FIRST_ELEMENT || mode == Mode.SEPARATOR)
         && character == (isInArray ? ']' : '}')) {
       nesting >>>= 1;
-      return nesting == 1 ? Mode.ANYTHING : Mode.SEPARATOR;
+      return nesting == 1 ? Mode.END : Mode.SEPARATOR;
     }
     return switch (mode) {
       case OBJECT -> character == '{' ? startValue(character) : Mode.UNSUPPORTED;
@@ -165,9 +164,6 @@ final class JsonSyntax extends NumberSyntax<JsonSyntax.State> {
   }
 
   private Mode skipComma(boolean isInArray) {
-    if (member == Member.FOLLOWING) {
-      return Mode.ANYTHING;
-    }
     member = member == Member.TARGET ? Member.FOLLOWING : member;
     return isInArray ? Mode.VALUE : Mode.NEXT_NAME;
   }
@@ -177,9 +173,6 @@ final class JsonSyntax extends NumberSyntax<JsonSyntax.State> {
       return Mode.UNSUPPORTED;
     }
     if (character == '"' || character == '[' || character == '{') {
-      if (member == Member.FOLLOWING) {
-        return Mode.ANYTHING;
-      }
       return character == '"' ? Mode.STRING_CONTENT : openContainer(character == '[');
     }
     counter =

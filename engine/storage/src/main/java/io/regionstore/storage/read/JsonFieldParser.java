@@ -51,61 +51,61 @@ final class JsonFieldParser {
     return parseObject(array, offset, endOffset);
   }
 
-  /** Parses one token past the first top-level member that is named {@link #field}. */
+  /** Validates all text, and returns the first top-level member that is named {@link #field}. */
   private @Nullable BigDecimal parseObject(byte[] array, int offset, int endOffset) {
     try (JsonParser parser = JSON_FACTORY.createParser(array, offset, endOffset - offset)) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         throw new NumberFormatException();
       }
+      BigDecimal number = null;
+      boolean hasField = false;
+      long prefixLength = -1;
       for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
         JsonToken token = parser.nextToken();
-        if (name.equals(field)) {
+        if (!hasField && name.equals(field)) {
+          hasField = true;
           // The offset is -1 unless the text is UTF-8.
-          long prefixLength = parser.currentTokenLocation().getByteOffset();
-          BigDecimal number =
-              token == JsonToken.VALUE_NULL ? null : NumberParser.parseText(parser.getText());
-          // The parser ends a number at any other character, as in 0x10, and fails only here.
-          parser.nextToken();
-          if (prefixLength > 0 && prefixLength <= MAX_TEMPLATE_BYTES) {
-            addTemplate(array, offset, offset + (int) prefixLength, endOffset);
-          }
-          return number;
+          prefixLength = parser.currentTokenLocation().getByteOffset();
+          number = token == JsonToken.VALUE_NULL ? null : NumberParser.parseText(parser.getText());
         }
         parser.skipChildren();
       }
-      return null;
+      if (parser.nextToken() != null) {
+        throw new NumberFormatException();
+      }
+      if (prefixLength > 0 && endOffset - offset <= MAX_TEMPLATE_BYTES) {
+        addTemplate(array, offset, offset + (int) prefixLength, endOffset);
+      }
+      return number;
     } catch (IOException malformed) {
       throw new NumberFormatException(malformed.getMessage());
     }
   }
 
-  /** The parser has validated the text up to one token past the value at {@code valueOffset}. */
+  /** {@code text} is a valid object, which has the field's value at {@code valueOffset}. */
   private void addTemplate(byte[] text, int offset, int valueOffset, int endOffset)
       throws IOException {
     if (templates.size() == MAX_TEMPLATE_COUNT
         || JsonTemplate.skipNumber(text, valueOffset, endOffset) == JsonTemplate.NO_MATCH) {
       return;
     }
-    var literals = new ArrayList<byte[]>();
+    var prefix = new ArrayList<byte[]>();
+    var suffix = new ArrayList<byte[]>();
     int literalOffset = offset;
     try (JsonParser parser = JSON_FACTORY.createParser(text, offset, endOffset - offset)) {
-      while (literalOffset <= valueOffset) {
-        if (parser.nextToken().isScalarValue()) {
+      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+        if (token.isScalarValue()) {
           int scalarOffset = offset + (int) parser.currentTokenLocation().getByteOffset();
           int scalarEnd = JsonTemplate.skipScalar(text, scalarOffset, endOffset);
           if (scalarEnd != JsonTemplate.NO_MATCH) {
-            literals.add(Arrays.copyOfRange(text, literalOffset, scalarOffset));
+            (scalarOffset <= valueOffset ? prefix : suffix)
+                .add(Arrays.copyOfRange(text, literalOffset, scalarOffset));
             literalOffset = scalarEnd;
           }
         }
       }
-      boolean isLastMember = parser.nextToken() == JsonToken.END_OBJECT;
-      if (!isLastMember) {
-        parser.nextToken();
-      }
-      int suffixEnd =
-          offset + (int) parser.currentTokenLocation().getByteOffset() + (isLastMember ? 1 : 0);
-      templates.add(new JsonTemplate(literals, Arrays.copyOfRange(text, literalOffset, suffixEnd)));
     }
+    suffix.add(Arrays.copyOfRange(text, literalOffset, endOffset));
+    templates.add(new JsonTemplate(prefix, suffix));
   }
 }

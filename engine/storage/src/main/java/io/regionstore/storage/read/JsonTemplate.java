@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The text of a valid JSON object up to a member's value, split into literals at the scalar values.
- * Text with the same literals around other valid scalars has the same structure, so the member can
- * be located in it without a parser.
+ * The text of a valid JSON object, split into literals at the scalar values. Text with the same
+ * literals around other valid scalars has the same structure, so it is valid, and a member can be
+ * located in it without a parser.
  */
 final class JsonTemplate {
   static final int NO_MATCH = -1;
@@ -25,20 +25,29 @@ final class JsonTemplate {
           .map(keyword -> new Literal(keyword.getBytes(StandardCharsets.US_ASCII)))
           .toList();
 
-  private final Literal[] literals;
-  private final Literal suffix;
+  private final Literal[] prefix;
+  private final Literal[] suffix;
 
   /**
-   * One scalar lies between each two {@code literals}, and the member's value after the last.
-   * {@code suffix} follows that value, up to the next member's value or the object's end.
+   * The member's value lies between {@code prefix} and {@code suffix}, and one other scalar between
+   * each two literals of either list.
    */
-  JsonTemplate(List<byte[]> literals, byte[] suffix) {
-    this.suffix = new Literal(suffix);
-    this.literals = literals.stream().map(Literal::new).toArray(Literal[]::new);
+  JsonTemplate(List<byte[]> prefix, List<byte[]> suffix) {
+    this.prefix = prefix.stream().map(Literal::new).toArray(Literal[]::new);
+    this.suffix = suffix.stream().map(Literal::new).toArray(Literal[]::new);
   }
 
   /** Returns the offset of the member's value, or {@link #NO_MATCH}. */
   int findValueOffset(byte[] text, int offset, int endOffset) {
+    return skipLiterals(prefix, text, offset, endOffset);
+  }
+
+  /** Returns true only if the parser accepts all text after the member's value. */
+  boolean matchesSuffix(byte[] text, int valueEnd, int endOffset) {
+    return skipLiterals(suffix, text, valueEnd, endOffset) == endOffset;
+  }
+
+  private static int skipLiterals(Literal[] literals, byte[] text, int offset, int endOffset) {
     int position = literals[0].skipLiteral(text, offset, endOffset);
     for (int index = 1; index < literals.length && position != NO_MATCH; index++) {
       position = skipScalar(text, position, endOffset);
@@ -47,15 +56,6 @@ final class JsonTemplate {
       }
     }
     return position;
-  }
-
-  /** Returns true only if the parser accepts the token after the member's value. */
-  boolean matchesSuffix(byte[] text, int valueEnd, int endOffset) {
-    int position = suffix.skipLiteral(text, valueEnd, endOffset);
-    return position != NO_MATCH
-        && (text[position - 1] == '}'
-            || skipScalar(text, position, endOffset) != NO_MATCH
-            || (position < endOffset && "\"[{".indexOf(text[position]) >= 0));
   }
 
   /**

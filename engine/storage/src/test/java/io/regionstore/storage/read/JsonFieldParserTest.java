@@ -50,6 +50,24 @@ final class JsonFieldParserTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'v':5,'a':1,garbage",
+        "{'v':5,'a':1,'b':[2}",
+        "{'v':5,'a':1,'b':'open",
+        "{'v':5} trailing",
+        "{'v':5}{'v':6}",
+        "{'a':5} trailing"
+      })
+  void rejectsMalformedTextAfterTheField(String pattern) {
+    var parser = new JsonFieldParser("v");
+    assertThat(parseText(parser, "{\"v\":5}")).isEqualTo("5");
+    assertThat(parseText(parser, "{\"v\":5,\"a\":1,\"b\":[2]} ")).isEqualTo("5");
+
+    assertThat(parseText(parser, pattern.replace('\'', '"'))).isEqualTo("error");
+  }
+
   static String editText(String original, SplittableRandom random) {
     var text = new StringBuilder(original);
     for (int editCount = random.nextInt(1, 3); editCount > 0; editCount--) {
