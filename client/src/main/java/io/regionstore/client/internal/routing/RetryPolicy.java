@@ -34,6 +34,17 @@ public final class RetryPolicy {
     return lastRateLimitNanos.isPresent() && lastRateLimitNanos.getAsLong() - timeNanos >= 0;
   }
 
+  /**
+   * Returns whether the failed {@code operation} may start again with a new timeout: it has waited
+   * for a rate limit without an effect, and its caller's deadline was not what ended it.
+   */
+  public boolean hasTimedOutAtRateLimit(Operation operation) {
+    Duration timeout = context.options.operationTimeout();
+    return operation.hasExpiredInBacklog
+        && wasRateLimitedSince(operation.startNanos)
+        && operation.scope.limitTimeout(timeout, operation.startNanos).equals(timeout);
+  }
+
   public void handleRejection(Call<?> call, Rejection rejection) {
     if (rejection.hasLocation()) {
       router.locator.addLocation(rejection.getLocation());

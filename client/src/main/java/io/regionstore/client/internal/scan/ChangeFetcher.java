@@ -13,6 +13,7 @@ import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.ReadChangesRequest;
 import io.regionstore.protocol.ReadChangesResponse;
 import io.regionstore.rpc.Address;
+import io.regionstore.runtime.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -138,7 +139,12 @@ public final class ChangeFetcher {
 
     @Override
     public void reportFailure(RegionStoreException failure) {
-      result.completeExceptionally(failure);
+      // The size of a page is fixed, so the debt of the previous one can outlast the timeout.
+      if (router.retryPolicy.hasTimedOutAtRateLimit(this)) {
+        Futures.forward(readPage(query, isSmall, schemaCheck, scope), result);
+      } else {
+        result.completeExceptionally(failure);
+      }
     }
   }
 }

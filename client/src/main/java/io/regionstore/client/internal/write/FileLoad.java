@@ -38,6 +38,11 @@ public final class FileLoad extends RangeWrite {
   }
 
   @Override
+  boolean isLoad() {
+    return true;
+  }
+
+  @Override
   boolean mayDivide(KeyRange range) {
     return !range.equals(file.getRange());
   }

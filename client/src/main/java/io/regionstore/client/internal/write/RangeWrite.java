@@ -51,6 +51,11 @@ abstract class RangeWrite {
     return true;
   }
 
+  /** A load waits for as long as a rate limit requires. */
+  boolean isLoad() {
+    return false;
+  }
+
   final CompletableFuture<Void> writeRange(KeyRange range) {
     if (!range.isEmpty()) {
       pendingRanges.add(range);
@@ -115,7 +120,9 @@ abstract class RangeWrite {
 
     @Override
     public void reportFailure(RegionStoreException operationFailure) {
-      if (!(failure instanceof OutcomeUnknownException)) {
+      if (router.retryPolicy.hasTimedOutAtRateLimit(this) && isLoad()) {
+        pendingRanges.addFirst(range);
+      } else if (!(failure instanceof OutcomeUnknownException)) {
         failure = operationFailure;
       }
       runningCount--;

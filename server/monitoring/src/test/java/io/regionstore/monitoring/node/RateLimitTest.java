@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.client.AsyncTable;
+import io.regionstore.client.LoadFile;
+import io.regionstore.client.LoadFileBuilder;
 import io.regionstore.client.RequestRefusedException;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
@@ -17,6 +19,7 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.LatencyHistogram;
 import io.regionstore.runtime.MetricSink;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -126,6 +129,69 @@ class RateLimitTest extends NodeClusterFixture {
     changeLimit(createLimit("limited").setBytesPerSecond(0));
     assertThat(readConfigurationRecord().getRateLimitsList()).isEmpty();
     assertThat(await(table.countRows(Scan.ALL))).isEqualTo(1);
+  }
+
+  /** Each job is about 2 MB, which is 100 s of the limit, and over three operation timeouts. */
+  @ParameterizedTest
+  @ValueSource(strings = {"load", "scan", "largeRows", "largeWrites", "count"})
+  void slowsLargeJobDownAndServesSmallRequestsBesideIt(String job) {
+    boolean hasLargeRows = job.startsWith("large");
+    int rowCount = hasLargeRows ? 2 : 2_000;
+    List<RowMutation> rows =
+        IntStream.range(0, rowCount)
+            .mapToObj(
+                index ->
+                    RowMutation.create("b%04d".formatted(index))
+                        .setCell("f", "q", new byte[2_000_000 / rowCount]))
+            .toList();
+    if (!job.equals("load") && !job.equals("largeWrites")) {
+      await(table.mutateBatch(rows)).throwIfFailed();
+    }
+    changeLimit(createLimit("limited").setBytesPerSecond(20_000));
+
+    CompletableFuture<?> result =
+        switch (job) {
+          case "load" -> table.load(buildLoadFile(rows));
+          case "largeWrites" -> table.mutate(rows.getFirst());
+          case "count" -> table.countRows(Scan.forPrefix("b"));
+          default ->
+              table
+                  .scanToList(Scan.forPrefix("b"))
+                  .thenAccept(scanned -> assertThat(scanned).hasSize(rowCount));
+        };
+
+    for (int second = 0; second < 120; second++) {
+      runForSeconds(1);
+      AsyncTable probe = table.withDeadlineAfter(Duration.ofSeconds(3));
+      await(probe.put("a", "f", "q", "v"));
+      assertThat(await(probe.get("a"))).isPresent();
+      if (second == 40 && (job.equals("load") || job.equals("scan"))) {
+        assertThat(result).isNotDone();
+      }
+    }
+    assertThat(result).isCompleted();
+  }
+
+  @Test
+  void failsLoadWithoutEffectAtCallersDeadline() {
+    changeLimit(createLimit("limited").setBytesPerSecond(1));
+    LoadFile file = buildLoadFile(List.of(createRow("a")));
+
+    assertThatThrownBy(() -> await(table.withDeadlineAfter(Duration.ofSeconds(70)).load(file)))
+        .isInstanceOf(RequestRefusedException.class)
+        .hasMessageContaining("exceeds its rate limit");
+
+    changeLimit(createLimit("limited").setBytesPerSecond(0));
+    assertThat(await(table.countRows(Scan.ALL))).isZero();
+  }
+
+  private static LoadFile buildLoadFile(List<RowMutation> rows) {
+    var files = new ArrayList<LoadFile>();
+    LoadFileBuilder builder = LoadFileBuilder.create(files::add);
+    rows.forEach(builder::add);
+    builder.finish();
+    assertThat(files).hasSize(1);
+    return files.getFirst();
   }
 
   @Test

@@ -48,6 +48,8 @@ public abstract class CallAccounting<Q, R> {
 
   abstract long getTableId(Q call);
 
+  abstract CallKind getKind(Q call);
+
   /** Returns the requests up to the one that reaches either bound. Both bounds are positive. */
   abstract Prefix<Q> selectPrefix(Q call, int maxRequestCount, double maxBytes);
 
@@ -66,6 +68,14 @@ public abstract class CallAccounting<Q, R> {
     return 0;
   }
 
+  /** A page has at least one row, whatever its size limit. */
+  private static ScanRequest limitPageSize(ScanRequest scan, double maxBytes) {
+    int pageBytes = scan.getMaxPageBytes() > 0 ? scan.getMaxPageBytes() : Integer.MAX_VALUE;
+    return maxBytes < pageBytes
+        ? scan.toBuilder().setMaxPageBytes((int) Math.ceil(maxBytes)).build()
+        : scan;
+  }
+
   /** A rejection without indexes applies to the whole call. */
   private static int subtractRejected(int requestCount, List<Rejection> rejections) {
     int servedCount = requestCount;
@@ -79,6 +89,11 @@ public abstract class CallAccounting<Q, R> {
   private static final class Write extends CallAccounting<WriteRequest, WriteResponse> {
     Write() {
       super(/* isWrite= */ true);
+    }
+
+    @Override
+    CallKind getKind(WriteRequest call) {
+      return CallKind.WRITE;
     }
 
     @Override
@@ -137,6 +152,11 @@ public abstract class CallAccounting<Q, R> {
     }
 
     @Override
+    CallKind getKind(UpdateRequest call) {
+      return CallKind.WRITE;
+    }
+
+    @Override
     long getTableId(UpdateRequest call) {
       return call.getTableId();
     }
@@ -168,6 +188,11 @@ public abstract class CallAccounting<Q, R> {
     }
 
     @Override
+    CallKind getKind(LoadRequest call) {
+      return CallKind.LOAD;
+    }
+
+    @Override
     long getTableId(LoadRequest call) {
       return call.getTableId();
     }
@@ -191,6 +216,11 @@ public abstract class CallAccounting<Q, R> {
   private static final class Get extends CallAccounting<GetRequest, GetResponse> {
     Get() {
       super(/* isWrite= */ false);
+    }
+
+    @Override
+    CallKind getKind(GetRequest call) {
+      return CallKind.GET;
     }
 
     @Override
@@ -234,13 +264,18 @@ public abstract class CallAccounting<Q, R> {
     }
 
     @Override
+    CallKind getKind(ScanRequest call) {
+      return call.hasAggregate() ? CallKind.AGGREGATE : CallKind.SCAN;
+    }
+
+    @Override
     long getTableId(ScanRequest call) {
       return call.getTableId();
     }
 
     @Override
     Prefix<ScanRequest> selectPrefix(ScanRequest call, int maxRequestCount, double maxBytes) {
-      return new Prefix<>(call, 1, 0, 0);
+      return new Prefix<>(limitPageSize(call, maxBytes), 1, 0, 0);
     }
 
     @Override
@@ -265,6 +300,11 @@ public abstract class CallAccounting<Q, R> {
     }
 
     @Override
+    CallKind getKind(MultiScanRequest call) {
+      return CallKind.SCAN;
+    }
+
+    @Override
     long getTableId(MultiScanRequest call) {
       return call.getTableId();
     }
@@ -272,16 +312,15 @@ public abstract class CallAccounting<Q, R> {
     @Override
     Prefix<MultiScanRequest> selectPrefix(
         MultiScanRequest call, int maxRequestCount, double maxBytes) {
-      int scanCount = call.getScansCount();
-      if (scanCount <= maxRequestCount) {
+      int scanCount = Math.min(call.getScansCount(), maxRequestCount);
+      if (scanCount == call.getScansCount() && maxBytes == Double.POSITIVE_INFINITY) {
         return new Prefix<>(call, scanCount, 0, 0);
       }
-      MultiScanRequest shortened =
-          call.toBuilder()
-              .clearScans()
-              .addAllScans(call.getScansList().subList(0, maxRequestCount))
-              .build();
-      return new Prefix<>(shortened, maxRequestCount, 0, scanCount - maxRequestCount);
+      MultiScanRequest.Builder shortened = call.toBuilder().clearScans();
+      for (ScanRequest scan : call.getScansList().subList(0, scanCount)) {
+        shortened.addScans(limitPageSize(scan, maxBytes / scanCount));
+      }
+      return new Prefix<>(shortened.build(), scanCount, 0, call.getScansCount() - scanCount);
     }
 
     @Override
@@ -308,6 +347,11 @@ public abstract class CallAccounting<Q, R> {
       extends CallAccounting<ReadChangesRequest, ReadChangesResponse> {
     ReadChanges() {
       super(/* isWrite= */ false);
+    }
+
+    @Override
+    CallKind getKind(ReadChangesRequest call) {
+      return CallKind.READ_CHANGES;
     }
 
     @Override

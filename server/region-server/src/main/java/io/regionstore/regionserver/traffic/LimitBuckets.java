@@ -9,6 +9,9 @@ record LimitBuckets(Rejection rejection, TokenBucket requests, TokenBucket bytes
   /** A retry carries its rows again, so the delay is long. A bucket holds 20 times as much. */
   private static final int RETRY_DELAY_MICROS = 50_000;
 
+  /** A larger share may shorten a wait after this time. */
+  private static final int MAX_RETRY_DELAY_MICROS = 1_000_000;
+
   static LimitBuckets create(LimitSubject subject, long nowNanos) {
     return new LimitBuckets(
         Rejection.newBuilder()
@@ -24,8 +27,15 @@ record LimitBuckets(Rejection rejection, TokenBucket requests, TokenBucket bytes
         new TokenBucket(nowNanos));
   }
 
-  void takeTokens(long requestCount, long byteCount, long nowNanos) {
-    requests.takeTokens(requestCount, nowNanos);
-    bytes.takeTokens(byteCount, nowNanos);
+  void takeTokens(CallKind kind, long requestCount, long byteCount, long nowNanos) {
+    requests.takeTokens(kind, requestCount, nowNanos);
+    bytes.takeTokens(kind, byteCount, nowNanos);
+  }
+
+  Rejection createRejection(double waitSeconds) {
+    return rejection.toBuilder()
+        .setRetryDelayMicros(
+            (int) Math.clamp(waitSeconds * 1e6, RETRY_DELAY_MICROS, MAX_RETRY_DELAY_MICROS))
+        .build();
   }
 }

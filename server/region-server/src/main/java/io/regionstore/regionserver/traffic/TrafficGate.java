@@ -7,6 +7,7 @@ import io.regionstore.regionserver.traffic.CallAccounting.Prefix;
 import io.regionstore.rpc.CurrentCaller;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.MetricSink;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,21 +60,31 @@ public final class TrafficGate {
     List<LimitBuckets> limits =
         limiter.findLimits(
             tableName, CurrentCaller.getCaller().identity().clientName(), startNanos);
-    Allowance requests = findAllowance(limits, LimitBuckets::requests, startNanos);
-    Allowance bytes = findAllowance(limits, LimitBuckets::bytes, startNanos);
-    if (requests.balance() <= 0 || bytes.balance() <= 0) {
+    CallKind callKind = accounting.getKind(call);
+    Allowance requests = findAllowance(limits, LimitBuckets::requests, callKind, startNanos);
+    Allowance bytes = findAllowance(limits, LimitBuckets::bytes, callKind, startNanos);
+    if (requests.balance() <= 0 || (bytes.balance() <= 0 && callKind != CallKind.LOAD)) {
       counters.limitedCallCount++;
       return completedFuture(
           accounting.rejectCall(call, (requests.balance() <= 0 ? requests : bytes).rejection()));
     }
     Prefix<Q> prefix =
         accounting.selectPrefix(call, (int) Math.ceil(requests.balance()), bytes.balance());
-    takeTokens(limits, prefix.requestCount(), prefix.writtenBytes(), startNanos);
+    CallKind kind =
+        callKind == CallKind.WRITE
+                && exceedsBurst(limits, (double) prefix.writtenBytes() - bytes.balance())
+            ? CallKind.LARGE_WRITE
+            : callKind;
+    Rejection rejection = takeInitialTokens(limits, kind, prefix, startNanos);
+    if (rejection != null) {
+      counters.limitedCallCount++;
+      return completedFuture(accounting.rejectCall(call, rejection));
+    }
     return handler
         .apply(prefix.call())
         .thenApply(
             response -> {
-              recordResponse(accounting, prefix, response, limits, counters, startNanos);
+              recordResponse(accounting, kind, prefix, response, limits, counters, startNanos);
               if (prefix.excessCount() == 0) {
                 return response;
               }
@@ -107,6 +118,7 @@ public final class TrafficGate {
 
   private <Q, R> void recordResponse(
       CallAccounting<Q, R> accounting,
+      CallKind kind,
       Prefix<Q> prefix,
       R response,
       List<LimitBuckets> limits,
@@ -124,8 +136,16 @@ public final class TrafficGate {
       counters.requestCount += servedCount;
       counters.byteCount += servedBytes;
     }
-    takeTokens(
-        limits, servedCount - prefix.requestCount(), servedBytes - prefix.writtenBytes(), nowNanos);
+    int addedRequestCount = servedCount - prefix.requestCount();
+    long addedBytes = servedBytes - prefix.writtenBytes();
+    for (LimitBuckets limit : limits) {
+      if (kind == CallKind.LOAD) {
+        limit.requests().takeTokens(kind, addedRequestCount, nowNanos);
+        limit.bytes().refundSavedTokens(-addedBytes);
+      } else {
+        limit.takeTokens(kind, addedRequestCount, addedBytes, nowNanos);
+      }
+    }
   }
 
   private TableMeter createMeter(String tableName) {
@@ -139,10 +159,13 @@ public final class TrafficGate {
   }
 
   private static Allowance findAllowance(
-      List<LimitBuckets> limits, Function<LimitBuckets, TokenBucket> bucketGetter, long nowNanos) {
+      List<LimitBuckets> limits,
+      Function<LimitBuckets, TokenBucket> bucketGetter,
+      CallKind kind,
+      long nowNanos) {
     Allowance lowest = Allowance.UNLIMITED;
     for (LimitBuckets limit : limits) {
-      double balance = bucketGetter.apply(limit).getBalance(nowNanos);
+      double balance = bucketGetter.apply(limit).getBalance(kind, nowNanos);
       if (balance < lowest.balance()) {
         lowest = new Allowance(balance, limit.rejection());
       }
@@ -150,10 +173,49 @@ public final class TrafficGate {
     return lowest;
   }
 
-  private static void takeTokens(
-      List<LimitBuckets> limits, int requestCount, long byteCount, long nowNanos) {
-    for (LimitBuckets limit : limits) {
-      limit.takeTokens(requestCount, byteCount, nowNanos);
+  private static boolean exceedsBurst(List<LimitBuckets> limits, double byteCount) {
+    return byteCount > 0
+        && limits.stream().anyMatch(limit -> limit.bytes().exceedsBurst(byteCount));
+  }
+
+  /** Returns a rejection, and takes nothing, if a load or a large write has to wait. */
+  private static @Nullable Rejection takeInitialTokens(
+      List<LimitBuckets> limits, CallKind kind, Prefix<?> prefix, long nowNanos) {
+    if (kind == CallKind.LOAD) {
+      return takeLoadTokens(limits, prefix.writtenBytes(), nowNanos);
     }
+    if (kind == CallKind.LARGE_WRITE) {
+      Allowance bytes = findAllowance(limits, LimitBuckets::bytes, kind, nowNanos);
+      if (bytes.balance() <= 0) {
+        return bytes.rejection();
+      }
+    }
+    for (LimitBuckets limit : limits) {
+      limit.takeTokens(kind, prefix.requestCount(), prefix.writtenBytes(), nowNanos);
+    }
+    return null;
+  }
+
+  /** All limits save at the same time. */
+  private static @Nullable Rejection takeLoadTokens(
+      List<LimitBuckets> limits, long fileBytes, long nowNanos) {
+    Rejection rejection = null;
+    var chargedLimits = new ArrayList<LimitBuckets>();
+    for (LimitBuckets limit : limits) {
+      double waitSeconds = limit.bytes().takeSavedTokens(fileBytes, nowNanos);
+      if (waitSeconds > 0) {
+        rejection = limit.createRejection(waitSeconds);
+      } else {
+        chargedLimits.add(limit);
+      }
+    }
+    for (LimitBuckets limit : chargedLimits) {
+      if (rejection == null) {
+        limit.requests().takeTokens(CallKind.LOAD, 1, nowNanos);
+      } else {
+        limit.bytes().refundSavedTokens(fileBytes);
+      }
+    }
+    return rejection;
   }
 }
