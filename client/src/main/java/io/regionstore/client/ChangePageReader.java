@@ -14,6 +14,9 @@ public interface ChangePageReader {
     return POLL_INTERVAL.minusNanos(Math.floorMod(nowNanos, POLL_INTERVAL.toNanos()));
   }
 
-  /** As {@link ChangeReader#readNextBatch}. The pages have disjoint key ranges. */
+  /**
+   * As {@link ChangeReader#readNextBatch}. The pages have disjoint key ranges. There may be none
+   * after a page was discarded.
+   */
   CompletableFuture<List<ChangeStreamPage>> readNextPages();
 }

@@ -7,6 +7,7 @@ import io.regionstore.protocol.ChangeCursor;
 import io.regionstore.protocol.ChangeCursors;
 import io.regionstore.protocol.ChangeResult;
 import io.regionstore.protocol.KeyRange;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 
@@ -19,6 +20,11 @@ import java.util.Optional;
 @InternalApi
 public record ChangeStreamPage(
     ChangeCursor queryCursor, ChangeResult result, Schema schema, boolean wasAlone) {
+  /**
+   * A change with some of its mutations. The following parts have the rest, unless it is the last.
+   */
+  public record Part(Change change, boolean isLast) {}
+
   /** Returns whether a further query should follow at once. */
   public boolean hasBacklog() {
     boolean hasAdvanced =
@@ -37,5 +43,10 @@ public record ChangeStreamPage(
 
   public List<Change> decodeChanges() {
     return ChangeDecoder.decodeChanges(result.getChanges(), schema);
+  }
+
+  /** Decodes on demand, since the objects of small mutations are many times their packed size. */
+  public Iterator<Part> iterateParts() {
+    return ChangeDecoder.iterateParts(result.getChanges(), schema);
   }
 }

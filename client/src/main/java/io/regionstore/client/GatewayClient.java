@@ -6,8 +6,11 @@ import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.rpc.CallerIdentity;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
+import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * The client of the Bigtable gateway, which reaches tables only on behalf of a caller. Applications
@@ -30,8 +33,22 @@ public interface GatewayClient extends AutoCloseable {
   /** Returns a reader with the deadline of {@code table}, which must belong to this client. */
   RowSetReader createRowSetReader(AsyncTable table);
 
-  /** As {@link #createRowSetReader}. It requests up to {@code maxPageCount} large pages at once. */
-  ChangePageReader createChangePageReader(AsyncTable table, ChangeToken token, int maxPageCount);
+  /**
+   * As {@link #createRowSetReader}. It requests up to {@code maxPageCount} large pages at once, and
+   * passes each to {@code admission} on arrival, also between two reads. A page that is not
+   * admitted is discarded, and the next read requests it again.
+   */
+  ChangePageReader createChangePageReader(
+      AsyncTable table, ChangeToken token, int maxPageCount, Predicate<ChangeStreamPage> admission);
+
+  /** As {@link #createRowSetReader}. Its reads fail unless the table has all {@code families}. */
+  QueryReader createQueryReader(AsyncTable table, Collection<String> families);
+
+  /**
+   * Fails with {@code PERMISSION_DENIED} if {@code identity} has no right at all, and with {@code
+   * UNAVAILABLE} if no server responds within {@code timeout}. Called on the event loop.
+   */
+  CompletableFuture<Void> checkAnyRight(CallerIdentity identity, Duration timeout);
 
   /**
    * Returns the estimated heap of all outstanding operations. It includes cancelled ones until they

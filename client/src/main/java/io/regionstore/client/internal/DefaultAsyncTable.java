@@ -17,6 +17,7 @@ import io.regionstore.client.Condition;
 import io.regionstore.client.InvalidRequestException;
 import io.regionstore.client.LoadFile;
 import io.regionstore.client.PageReader;
+import io.regionstore.client.QueryReader;
 import io.regionstore.client.RequestRefusedException;
 import io.regionstore.client.Row;
 import io.regionstore.client.RowFailure;
@@ -37,6 +38,7 @@ import io.regionstore.client.internal.routing.TableRouter;
 import io.regionstore.client.internal.scan.AggregateCursor;
 import io.regionstore.client.internal.scan.ChangeFetcher;
 import io.regionstore.client.internal.scan.ChangePoller;
+import io.regionstore.client.internal.scan.DefaultQueryReader;
 import io.regionstore.client.internal.scan.MultiGet;
 import io.regionstore.client.internal.scan.MultiScan;
 import io.regionstore.client.internal.scan.PageBuffer;
@@ -58,6 +60,7 @@ import io.regionstore.protocol.Replicas;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -65,6 +68,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Takes snapshots of the arguments on the caller's thread, and starts operations on the loop. */
 final class DefaultAsyncTable implements AsyncTable {
@@ -249,7 +253,7 @@ final class DefaultAsyncTable implements AsyncTable {
 
   @Override
   public ChangeReader newChangeReader(ChangeToken token) {
-    return createChangePoller(token, ChangePoller.DEFAULT_MAX_PAGE_COUNT);
+    return createChangePoller(token, ChangePoller.DEFAULT_MAX_PAGE_COUNT, page -> true);
   }
 
   CompletableFuture<ChangeStreamPage> readSourcePage(
@@ -267,9 +271,10 @@ final class DefaultAsyncTable implements AsyncTable {
         tableScope);
   }
 
-  ChangePoller createChangePoller(ChangeToken token, int maxPageCount) {
+  ChangePoller createChangePoller(
+      ChangeToken token, int maxPageCount, Predicate<ChangeStreamPage> admission) {
     return new ChangePoller(
-        changeFetcher, token.content, ChangeQuery.Mode.READ, maxPageCount, tableScope);
+        changeFetcher, token.content, ChangeQuery.Mode.READ, maxPageCount, admission, tableScope);
   }
 
   private CompletableFuture<ChangeToken> seekChangeToken(
@@ -288,6 +293,10 @@ final class DefaultAsyncTable implements AsyncTable {
 
   SharedLocationCache getSharedLocations() {
     return router.sharedLocations;
+  }
+
+  QueryReader createQueryReader(Collection<String> families) {
+    return new DefaultQueryReader(tableReader, families, tableScope);
   }
 
   RowSetReader createRowSetReader() {

@@ -9,6 +9,7 @@ import io.regionstore.client.ChangeToken;
 import io.regionstore.client.ClientOptions;
 import io.regionstore.client.GatewayClient;
 import io.regionstore.client.OperatorClient;
+import io.regionstore.client.QueryReader;
 import io.regionstore.client.RowSetReader;
 import io.regionstore.client.Table;
 import io.regionstore.client.TableChange;
@@ -16,11 +17,14 @@ import io.regionstore.client.WriteSheddingPolicy;
 import io.regionstore.client.internal.call.AdminCaller;
 import io.regionstore.client.internal.call.MasterCall.Kind;
 import io.regionstore.client.internal.core.BlockingCaller;
+import io.regionstore.client.internal.core.CallerScope;
 import io.regionstore.client.internal.routing.ClientContext;
 import io.regionstore.client.internal.routing.SharedLocationCache;
 import io.regionstore.client.internal.routing.TableRouter;
 import io.regionstore.protocol.ChangeCursor;
 import io.regionstore.protocol.ConfigurationRecord;
+import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.protocol.NodeMethods;
 import io.regionstore.protocol.ReplicaSource;
@@ -28,11 +32,14 @@ import io.regionstore.rpc.CallerIdentity;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
+import java.time.Duration;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Wires the parts of one client together. Thread-safe. */
 public final class DefaultClient implements GatewayClient, OperatorClient {
@@ -127,8 +134,28 @@ public final class DefaultClient implements GatewayClient, OperatorClient {
 
   @Override
   public ChangePageReader createChangePageReader(
-      AsyncTable table, ChangeToken token, int maxPageCount) {
-    return ((DefaultAsyncTable) table).createChangePoller(token, maxPageCount);
+      AsyncTable table,
+      ChangeToken token,
+      int maxPageCount,
+      Predicate<ChangeStreamPage> admission) {
+    return ((DefaultAsyncTable) table).createChangePoller(token, maxPageCount, admission);
+  }
+
+  @Override
+  public QueryReader createQueryReader(AsyncTable table, Collection<String> families) {
+    return ((DefaultAsyncTable) table).createQueryReader(families);
+  }
+
+  @Override
+  public CompletableFuture<Void> checkAnyRight(CallerIdentity identity, Duration timeout) {
+    CallerScope scope =
+        CallerScope.createScope(identity, WriteSheddingPolicy.NEVER)
+            .withDeadlineAfter(timeout, context.loop.getMonotonicNanos());
+    return adminCaller
+        .withScope(scope)
+        .callAnyServer(
+            DataMethods.GET_CLUSTER_INFO, Empty.getDefaultInstance(), /* isWrite= */ false)
+        .thenAccept(info -> {});
   }
 
   @Override

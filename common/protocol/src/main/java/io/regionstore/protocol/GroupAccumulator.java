@@ -3,8 +3,10 @@ package io.regionstore.protocol;
 import com.google.protobuf.ByteString;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,12 +21,24 @@ public final class GroupAccumulator {
   /** Bounds the buckets of one series times the inputs, which are in memory together. */
   public static final int MAX_OPEN_SUMMARY_COUNT = 200_000;
 
-  /** One time bucket of the current series. */
+  /** The objects of a group, and of each of its summaries, whether parsed or accumulated. */
+  private static final int GROUP_HEAP_BYTES = 160;
+
+  private static final int SUMMARY_HEAP_BYTES = 300;
+
+  /** One time bucket of a series. */
   public static final class Bucket {
+    private final ByteString series;
+    private final long startMicros;
     private final SummaryAccumulator[] summaries;
     private long rowCount;
 
-    private Bucket(int inputCount, boolean isReverse) {
+    /** It is 0 unless {@link #addGroup} has filled the bucket. */
+    private int heapBytes;
+
+    private Bucket(ByteString series, long startMicros, int inputCount, boolean isReverse) {
+      this.series = series;
+      this.startMicros = startMicros;
       summaries = new SummaryAccumulator[inputCount];
       Arrays.setAll(summaries, index -> new SummaryAccumulator(isReverse));
     }
@@ -41,7 +55,8 @@ public final class GroupAccumulator {
   private final int inputCount;
   private final boolean isReverse;
   private final Map<Long, Bucket> bucketsByStartMicros = new TreeMap<>();
-  private List<PartialGroup> completeGroups = new ArrayList<>();
+  private final Deque<Bucket> completeBuckets = new ArrayDeque<>();
+  private long heapBytes;
   private ByteString series = ByteString.EMPTY;
 
   public GroupAccumulator(int inputCount, boolean isReverse) {
@@ -68,7 +83,7 @@ public final class GroupAccumulator {
             "the aggregate has more than %d time buckets; use longer buckets or a shorter time range"
                 .formatted(maxBucketCount));
       }
-      bucket = new Bucket(inputCount, isReverse);
+      bucket = new Bucket(series, startMicros, inputCount, isReverse);
       bucketsByStartMicros.put(startMicros, bucket);
     }
     return bucket;
@@ -77,7 +92,12 @@ public final class GroupAccumulator {
   /** Adds a group of the next page. */
   public void addGroup(PartialGroup group) {
     enterSeries(group.getSeries());
+    // The buckets of a series share its key.
+    int groupBytes =
+        estimateHeapBytes(group) - (bucketsByStartMicros.isEmpty() ? 0 : series.size());
     Bucket bucket = getOrCreateBucket(group.getBucketStartMicros());
+    heapBytes += Math.max(0, groupBytes - bucket.heapBytes);
+    bucket.heapBytes = Math.max(bucket.heapBytes, groupBytes);
     bucket.addRows(group.getRowCount());
     for (int index = 0; index < inputCount; index++) {
       bucket.summaries[index].addSummary(group.getSummaries(index));
@@ -86,29 +106,57 @@ public final class GroupAccumulator {
 
   /** Returns the number of groups that have not been taken, complete or not. */
   public int getGroupCount() {
-    return completeGroups.size() + bucketsByStartMicros.size();
+    return completeBuckets.size() + bucketsByStartMicros.size();
+  }
+
+  /** Returns the estimated heap of the groups from {@link #addGroup} that have not been taken. */
+  public long getHeapBytes() {
+    return heapBytes;
+  }
+
+  public static int estimateHeapBytes(PartialGroup group) {
+    return GROUP_HEAP_BYTES
+        + SUMMARY_HEAP_BYTES * group.getSummariesCount()
+        + group.getSerializedSize();
   }
 
   public void finishSeries() {
-    bucketsByStartMicros.forEach(
-        (startMicros, bucket) -> {
-          PartialGroup.Builder group =
-              PartialGroup.newBuilder()
-                  .setSeries(series)
-                  .setBucketStartMicros(startMicros)
-                  .setRowCount(bucket.rowCount);
-          for (SummaryAccumulator summary : bucket.summaries) {
-            group.addSummaries(summary.encodeSummary());
-          }
-          completeGroups.add(group.build());
-        });
+    completeBuckets.addAll(bucketsByStartMicros.values());
     bucketsByStartMicros.clear();
+  }
+
+  public boolean hasCompleteGroups() {
+    return !completeBuckets.isEmpty();
   }
 
   /** Removes and returns the groups of the finished series. */
   public List<PartialGroup> takeCompleteGroups() {
-    List<PartialGroup> groups = completeGroups;
-    completeGroups = new ArrayList<>();
+    return takeCompleteGroups(Long.MAX_VALUE);
+  }
+
+  /** As {@link #takeCompleteGroups()}, up to the group whose heap reaches {@code maxBytes}. */
+  public List<PartialGroup> takeCompleteGroups(long maxBytes) {
+    var groups = new ArrayList<PartialGroup>();
+    for (long takenBytes = 0; takenBytes < maxBytes && hasCompleteGroups(); ) {
+      Bucket bucket = completeBuckets.remove();
+      heapBytes -= bucket.heapBytes;
+      takenBytes += (long) bucket.heapBytes + bucket.series.size();
+      PartialGroup.Builder group =
+          PartialGroup.newBuilder()
+              .setSeries(bucket.series)
+              .setBucketStartMicros(bucket.startMicros)
+              .setRowCount(bucket.rowCount);
+      for (SummaryAccumulator summary : bucket.summaries) {
+        group.addSummaries(summary.encodeSummary());
+      }
+      groups.add(group.build());
+    }
     return groups;
+  }
+
+  public void discardGroups() {
+    bucketsByStartMicros.clear();
+    completeBuckets.clear();
+    heapBytes = 0;
   }
 }

@@ -21,10 +21,7 @@ final class AuditInterceptor implements ServerInterceptor {
       return next.startCall(call, headers);
     }
     String methodName = call.getMethodDescriptor().getFullMethodName();
-    String client =
-        CurrentCaller.describePeer(
-            CallerInterceptor.getCaller(call).clientName(),
-            call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
+    String client = describeCaller(call);
     var auditedCall =
         new SimpleForwardingServerCall<>(call) {
           @Override
@@ -54,5 +51,19 @@ final class AuditInterceptor implements ServerInterceptor {
         }
       }
     };
+  }
+
+  /** For a call that ends before it reaches this interceptor. */
+  static void logDenial(ServerCall<?, ?> call, Status status) {
+    if (TableAdminService.isChange(call.getMethodDescriptor())) {
+      AuditLog.logFailure(
+          describeCaller(call), call.getMethodDescriptor().getFullMethodName(), status.getCode());
+    }
+  }
+
+  private static String describeCaller(ServerCall<?, ?> call) {
+    return CurrentCaller.describePeer(
+        CallerInterceptor.getCaller(call).clientName(),
+        call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
   }
 }

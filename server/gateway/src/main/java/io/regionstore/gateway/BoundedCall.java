@@ -70,18 +70,35 @@ final class BoundedCall extends SimpleForwardingServerCall<InputStream, InputStr
     this.context = tracer.createCallContext(loop);
   }
 
+  /** Requests no data, and reserves no memory, until {@code admission} has succeeded. */
   Listener<InputStream> startCall(
-      ServerCallHandler<InputStream, InputStream> next, Metadata headers) {
+      ServerCallHandler<InputStream, InputStream> next,
+      Metadata headers,
+      CompletableFuture<Void> admission) {
     tracer.setDataListener(this::recordReceivedBytes);
     // It precedes the listeners of the handler, which would report CANCELLED.
     context.addListener(_ -> handleCancellation(), Runnable::run);
-    runStep(
-        () -> {
-          memory.reserveUnparsedBytes(0);
-          handler = next.startCall(this, headers);
+    Futures.handleOutcome(
+        admission,
+        _ ->
+            runStep(
+                () -> {
+                  memory.reserveUnparsedBytes(0);
+                  handler = next.startCall(this, headers);
+                  // A second message shows that the call is malformed.
+                  super.request(2);
+                }),
+        denial -> {
+          Status status = Statuses.convertFailure(denial);
+          AuditInterceptor.logDenial(this, status);
+          abortCall(status);
         });
     return new TransportListener();
   }
+
+  /** Has no effect, since a buffered request would be delivered before the handler has started. */
+  @Override
+  public void request(int messageCount) {}
 
   @Override
   public void sendHeaders(Metadata headers) {

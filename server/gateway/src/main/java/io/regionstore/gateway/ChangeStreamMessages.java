@@ -108,17 +108,13 @@ final class ChangeStreamMessages {
     return time.getSeconds() * MICROS_PER_SECOND + time.getNanos() / 1000;
   }
 
-  /** {@code token} resumes after {@code change}, and {@code schema} is no older than it. */
-  static ReadChangeStreamResponse encodeChange(
-      Change change, TableSchema schema, ChangeToken token) {
+  /** Returns the message without a token. {@code schema} is no older than {@code change}. */
+  static DataChange.Builder encodeChange(Change change, TableSchema schema) {
     DataChange.Builder encoded =
         DataChange.newBuilder()
             .setType(DataChange.Type.USER)
             .setSourceClusterId(CLUSTER_ID)
-            .setCommitTimestamp(encodeTime(change.position()))
-            .setDone(true)
-            .setToken(token.toString())
-            .setEstimatedLowWatermark(encodeTime(token.getWatermark()));
+            .setCommitTimestamp(encodeTime(change.position()));
     switch (change) {
       case Change.RowWrite write -> {
         encoded.setRowKey(UnsafeByteOperations.unsafeWrap(write.key()));
@@ -136,7 +132,23 @@ final class ChangeStreamMessages {
             .setColumnQualifier(UnsafeByteOperations.unsafeWrap(delete.endKey()));
       }
     }
-    return ReadChangeStreamResponse.newBuilder().setDataChange(encoded).build();
+    return encoded;
+  }
+
+  /** Returns {@code part} as a further message of its change. */
+  static DataChange.Builder encodeContinuation(DataChange.Builder part) {
+    return part.setType(DataChange.Type.CONTINUATION)
+        .clearRowKey()
+        .clearSourceClusterId()
+        .clearCommitTimestamp();
+  }
+
+  /** {@code token} resumes after the change, which ends with {@code lastPart}. */
+  static DataChange.Builder finishChange(DataChange.Builder lastPart, ChangeToken token) {
+    return lastPart
+        .setDone(true)
+        .setToken(token.toString())
+        .setEstimatedLowWatermark(encodeTime(token.getWatermark()));
   }
 
   static ReadChangeStreamResponse encodeHeartbeat(ChangeToken token) {

@@ -36,6 +36,7 @@ import io.grpc.stub.StreamObserver;
 import io.regionstore.client.AsyncTable;
 import io.regionstore.client.Condition;
 import io.regionstore.client.GatewayClient;
+import io.regionstore.client.QueryReader;
 import io.regionstore.client.RowMutation;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.runtime.Futures;
@@ -77,6 +78,11 @@ final class DataService extends BigtableGrpc.BigtableImplBase {
         observer,
         () ->
             compileQuery(request.getInstanceName(), request.getQueryBytes())
+                .thenComposeAsync(
+                    plan ->
+                        SqlResultReader.checkTable(plan, createQueryReader(plan))
+                            .thenApply(_ -> plan),
+                    Context.current().fixedContextExecutor(Runnable::run))
                 .thenApply(
                     plan ->
                         PrepareQueryResponse.newBuilder()
@@ -96,7 +102,12 @@ final class DataService extends BigtableGrpc.BigtableImplBase {
         .start(
             Futures.invoke(() -> compileQuery(request.getInstanceName(), getPreparedQuery(request)))
                 .thenApplyAsync(
-                    plan -> new SqlResultReader(plan, getTableByName(plan.tableName()), request),
+                    plan ->
+                        new SqlResultReader(
+                            plan,
+                            createQueryReader(plan),
+                            plan.bindScan(request.getParamsMap()),
+                            request.getResumeToken()),
                     Context.current().fixedContextExecutor(Runnable::run)));
   }
 
@@ -104,6 +115,10 @@ final class DataService extends BigtableGrpc.BigtableImplBase {
   private static ByteString getPreparedQuery(ExecuteQueryRequest request) {
     Statuses.checkSupported(request.getQuery().isEmpty(), "ExecuteQuery without PrepareQuery");
     return request.getPreparedQuery();
+  }
+
+  private QueryReader createQueryReader(SqlPlan plan) {
+    return client.createQueryReader(getTableByName(plan.tableName()), plan.outputFamilies());
   }
 
   private CompletableFuture<SqlPlan> compileQuery(String instanceName, ByteString query) {

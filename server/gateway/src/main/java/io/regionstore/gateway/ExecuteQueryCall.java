@@ -11,28 +11,26 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One call of {@code ExecuteQuery}. It holds one read permit and one page, and reads the next page
- * only when the transport has accepted the previous one.
+ * only when the transport has accepted the previous one. It waits for memory as {@link QueryMemory}
+ * describes.
  */
 final class ExecuteQueryCall {
   private static final int TARGET_RESPONSE_BYTES = 64 << 10;
-  private static final long MIN_RESERVED_BYTES = 1 << 20;
-  private static final int VALUE_OVERHEAD_BYTES = 100;
+
+  /** The tag and length of a value, which are all that a NULL has. */
+  private static final int VALUE_HEADER_BYTES = 2;
 
   private final ReadResources resources;
   private final ServerCallStreamObserver<ExecuteQueryResponse> observer;
   private final ConnectionUsage usage = RequestTracer.getCurrentTracer().getConnectionUsage();
-  private final PageReservation reservation;
   private final Runnable permitWaiter = this::handlePermit;
-  private final Deque<SqlResultReader.ResultRow> unsentRows = new ArrayDeque<>();
+  private QueryMemory memory;
   private @Nullable SqlResultReader reader;
   private @Nullable CompletableFuture<?> pendingRead;
   private EventLoop.@Nullable ScheduledTask stallCheck;
@@ -44,7 +42,7 @@ final class ExecuteQueryCall {
       ReadResources resources, ServerCallStreamObserver<ExecuteQueryResponse> observer) {
     this.resources = resources;
     this.observer = observer;
-    this.reservation = new PageReservation(resources.memory(), usage);
+    this.memory = new QueryMemory(resources.memory(), usage);
   }
 
   void start(CompletableFuture<SqlResultReader> compiledReader) {
@@ -68,11 +66,7 @@ final class ExecuteQueryCall {
       closeCall();
       return;
     }
-    try {
-      reservation.acquireBytes(MIN_RESERVED_BYTES, resources.loop(), this::handleMemory);
-    } catch (RuntimeException failure) {
-      failCall(failure);
-    }
+    memory.acquireBytes(resources.loop(), this::handleMemory);
   }
 
   private void handleMemory() {
@@ -81,54 +75,63 @@ final class ExecuteQueryCall {
   }
 
   private void continueCall() {
-    while (reader != null && hasMemory && pendingRead == null) {
-      cancelStallCheck();
-      if (!observer.isReady()) {
-        stallCheck = resources.loop().schedule(resources.stallTimeout(), this::checkStall);
-        return;
-      } else if (!unsentRows.isEmpty()) {
-        observer.onNext(encodeNextResponse());
-      } else if (reader.isFinished()) {
-        closeCall();
-        observer.onCompleted();
-      } else {
-        CompletableFuture<List<SqlResultReader.ResultRow>> read = reader.readNextPage();
-        pendingRead = read;
-        Futures.handleOutcome(read.thenAccept(this::acceptPage), _ -> {}, this::failCall);
+    try {
+      while (reader != null && hasMemory && pendingRead == null) {
+        cancelStallCheck();
+        if (!observer.isReady()) {
+          stallCheck = resources.loop().schedule(resources.stallTimeout(), this::checkStall);
+          return;
+        } else if (reader.hasUnsentResults()) {
+          sendNextResponse(reader);
+        } else if (reader.isFinished()) {
+          closeCall();
+          observer.onCompleted();
+        } else {
+          pendingRead = reader.readNextPage(memory);
+          Futures.handleOutcome(pendingRead, (_, failure) -> finishRead(failure));
+        }
       }
+    } catch (RuntimeException failure) {
+      failCall(failure);
     }
   }
 
-  private void acceptPage(List<SqlResultReader.ResultRow> rows) {
-    if (isClosed) {
-      return;
-    }
-    long sizeBytes =
-        rows.stream()
-            .flatMap(row -> row.values().stream())
-            .mapToLong(value -> VALUE_OVERHEAD_BYTES + 2L * value.getSerializedSize())
-            .sum();
-    if (!reservation.tryResize(Math.max(MIN_RESERVED_BYTES, sizeBytes), /* isPrefetch= */ false)) {
-      throw new StoreException(
-          ErrorCode.UNAVAILABLE,
-          "the gateway has no memory for %d bytes of results".formatted(sizeBytes));
-    }
-    unsentRows.addAll(rows);
+  private void finishRead(@Nullable Throwable failure) {
     pendingRead = null;
-    continueCall();
+    if (failure == null) {
+      continueCall();
+    } else if (reader != null && memory.isExceeded()) {
+      reader.discardAttempt();
+      hasMemory = false;
+      memory.releaseBytes();
+      memory = memory.createForNextAttempt();
+      memory.acquireBytes(resources.loop(), this::handleMemory);
+    } else {
+      failCall(failure);
+    }
   }
 
-  private ExecuteQueryResponse encodeNextResponse() {
+  private void sendNextResponse(SqlResultReader results) {
     ProtoRows.Builder rows = ProtoRows.newBuilder();
-    SqlResultReader.ResultRow row;
+    SqlResultReader.Position position = null;
     long sizeBytes = 0;
-    do {
-      row = unsentRows.remove();
-      rows.addAllValues(row.values());
-      for (Value value : row.values()) {
-        sizeBytes += value.getSerializedSize();
+    while (sizeBytes < TARGET_RESPONSE_BYTES && results.hasUnsentResults()) {
+      SqlResultReader.ResultRow row = results.takeNextResult();
+      if (row != null) {
+        position = row.position();
+        rows.addAllValues(row.values());
+        for (Value value : row.values()) {
+          sizeBytes += VALUE_HEADER_BYTES + value.getSerializedSize();
+        }
       }
-    } while (sizeBytes < TARGET_RESPONSE_BYTES && !unsentRows.isEmpty());
+    }
+    if (position != null) {
+      observer.onNext(encodeResponse(rows, position));
+    }
+  }
+
+  private static ExecuteQueryResponse encodeResponse(
+      ProtoRows.Builder rows, SqlResultReader.Position position) {
     ByteString batch = rows.build().toByteString();
     var checksum = new CRC32C();
     checksum.update(batch.asReadOnlyByteBuffer());
@@ -137,7 +140,7 @@ final class ExecuteQueryCall {
             PartialResultSet.newBuilder()
                 .setProtoRowsBatch(ProtoRowsBatch.newBuilder().setBatchData(batch))
                 .setBatchChecksum((int) checksum.getValue())
-                .setResumeToken(row.position().encodeToken()))
+                .setResumeToken(position.encodeToken()))
         .build();
   }
 
@@ -170,12 +173,11 @@ final class ExecuteQueryCall {
   private void closeCall() {
     isClosed = true;
     reader = null;
-    unsentRows.clear();
     cancelStallCheck();
     if (pendingRead != null) {
       pendingRead.cancel(false);
     }
-    reservation.releaseBytes();
+    memory.releaseBytes();
     resources.permits().removeWaiter(usage, permitWaiter);
     resources.permits().releasePermits(usage, hasPermit ? 1 : 0);
     hasPermit = false;

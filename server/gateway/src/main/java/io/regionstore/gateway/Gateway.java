@@ -139,7 +139,8 @@ public final class Gateway implements Service {
                   memory,
                   shardLoops.next(),
                   settings.get(GatewaySettings.CLIENT_TIMEOUT),
-                  this::sumPendingBytes),
+                  this::sumPendingBytes,
+                  call -> getCurrentShard().admitCaller(CallerInterceptor.getCaller(call))),
               interceptors));
     }
     this.server = builder.fallbackHandlerRegistry(new ShardMethodRegistry()).build();

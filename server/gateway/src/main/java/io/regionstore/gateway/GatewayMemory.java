@@ -37,6 +37,11 @@ final class GatewayMemory {
   /** The pages of connections that hold few others, while the pool for their size is full. */
   final WeightedSemaphore sparePages;
 
+  /**
+   * The groups of aggregates. A query may wait for a page while it holds some, but not the reverse.
+   */
+  final WeightedSemaphore groups;
+
   final WeightedSemaphore unsentResponses;
 
   /** Bounds the operations in the shards' clients, which may outlive their cancelled calls. */
@@ -55,6 +60,7 @@ final class GatewayMemory {
     smallPages = new WeightedSemaphore("small pages", heapBytes / 32, heapBytes / 64);
     largePages = new WeightedSemaphore("large pages", heapBytes / 5, heapBytes / 10);
     sparePages = new WeightedSemaphore("spare pages", heapBytes / 32, Long.MAX_VALUE);
+    groups = new WeightedSemaphore("groups of aggregates", heapBytes / 6);
     unsentResponses = new WeightedSemaphore("unsent responses", heapBytes / 3, heapBytes / 6);
     maxPendingBytes = heapBytes / 5;
   }
@@ -64,6 +70,7 @@ final class GatewayMemory {
     return isNearlyExhausted()
         || largePages.hasWaiters()
         || smallPages.hasWaiters()
+        || groups.hasWaiters()
         || parsedReads.hasWaiters();
   }
 

@@ -7,6 +7,7 @@ import io.regionstore.client.ClientOptions;
 import io.regionstore.client.GatewayClient;
 import io.regionstore.protocol.ConfigurationRecord;
 import io.regionstore.protocol.NodeHeartbeat;
+import io.regionstore.rpc.CallerIdentity;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.EventLoop;
@@ -28,6 +29,7 @@ final class GatewayShard implements AutoCloseable {
 
   private final GatewayClient client;
   private final EventLoop loop;
+  private final CallerAdmission callerAdmission;
   private final RpcMetrics metrics = new RpcMetrics();
   private final Map<String, ServerMethodDefinition<?, ?>> methodsByName = new HashMap<>();
   private volatile boolean isClosed;
@@ -53,6 +55,7 @@ final class GatewayShard implements AutoCloseable {
                 // too.
                 .withMaxPendingBytes(2 * memory.maxPendingBytes)
                 .withOperationTimeout(settings.get(GatewaySettings.OPERATION_TIMEOUT)));
+    callerAdmission = new CallerAdmission(loop, client::checkAnyRight);
     var readResources =
         new ReadResources(
             loop,
@@ -71,6 +74,10 @@ final class GatewayShard implements AutoCloseable {
 
   @Nullable ServerMethodDefinition<?, ?> findMethod(String fullMethodName) {
     return methodsByName.get(fullMethodName);
+  }
+
+  CompletableFuture<Void> admitCaller(CallerIdentity identity) {
+    return callerAdmission.admitCaller(identity);
   }
 
   /** Keeps a shard without calls independent of the seeds, which may be only the masters. */

@@ -7,7 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** The memory of one page of a {@code ReadRows} call, in the pool for its size. */
+/** The memory of one page of a call, in the pool for its size. */
 final class PageReservation {
   private static final int MAX_SMALL_PAGE_BYTES = 32 << 10;
 
@@ -38,8 +38,9 @@ final class PageReservation {
   }
 
   /**
-   * Returns false if {@code sizeBytes} are unavailable. Prefetched pages get only half of a pool,
-   * because their call may have to wait for the memory of an earlier page before it can send them.
+   * Returns false, with no effect, if {@code sizeBytes} are unavailable. Prefetched pages get only
+   * half of a pool, because their call may have to wait for the memory of an earlier page before it
+   * can send them.
    */
   boolean tryResize(long sizeBytes, boolean isPrefetch) {
     if (!tryResizeInRegularPool(sizeBytes, isPrefetch)
@@ -55,7 +56,9 @@ final class PageReservation {
     if (tryResize(sizeBytes, /* isPrefetch= */ false)) {
       callback.run();
     } else {
-      selectPool(sizeBytes);
+      releaseReservation();
+      pool = selectPool(sizeBytes);
+      reservation = pool.createReservation(usage);
       pendingRequest = new PendingRequest(sizeBytes, loop, callback);
       usage.waitingPages.add(this);
       reservation.acquireBytes(sizeBytes, loop, this::completePendingRequest);
@@ -96,13 +99,22 @@ final class PageReservation {
   }
 
   private boolean tryResizeInRegularPool(long sizeBytes, boolean isPrefetch) {
-    if (sizeBytes > reservedBytes) {
-      selectPool(sizeBytes);
-      if (reservedBytes == 0 && pool.hasWaiters()) {
-        return false;
-      }
+    WeightedSemaphore newPool = sizeBytes > reservedBytes ? selectPool(sizeBytes) : pool;
+    boolean isSamePool = newPool.equals(pool);
+    if (sizeBytes > reservedBytes && (reservedBytes == 0 || !isSamePool) && newPool.hasWaiters()) {
+      return false;
     }
-    return reservation.tryResize(sizeBytes, pool.getCapacityBytes() / (isPrefetch ? 2 : 1));
+    WeightedSemaphore.Reservation newReservation =
+        isSamePool ? reservation : newPool.createReservation(usage);
+    if (!newReservation.tryResize(sizeBytes, newPool.getCapacityBytes() / (isPrefetch ? 2 : 1))) {
+      return false;
+    }
+    if (!isSamePool) {
+      releaseReservation();
+      pool = newPool;
+      reservation = newReservation;
+    }
+    return true;
   }
 
   /** A failure has no effect, so a waiting page keeps its position in its regular pool. */
@@ -129,13 +141,7 @@ final class PageReservation {
     }
   }
 
-  private void selectPool(long sizeBytes) {
-    WeightedSemaphore newPool =
-        sizeBytes <= MAX_SMALL_PAGE_BYTES ? memory.smallPages : memory.largePages;
-    if (!newPool.equals(pool)) {
-      releaseReservation();
-      pool = newPool;
-      reservation = newPool.createReservation(usage);
-    }
+  private WeightedSemaphore selectPool(long sizeBytes) {
+    return sizeBytes <= MAX_SMALL_PAGE_BYTES ? memory.smallPages : memory.largePages;
   }
 }

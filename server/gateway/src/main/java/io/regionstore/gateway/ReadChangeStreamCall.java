@@ -5,14 +5,17 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.bigtable.v2.ReadChangeStreamRequest;
 import com.google.bigtable.v2.ReadChangeStreamResponse;
+import com.google.bigtable.v2.ReadChangeStreamResponse.DataChange;
 import com.google.protobuf.ByteString;
 import io.grpc.stub.ServerCallStreamObserver;
+import io.regionstore.client.AsyncAdmin;
 import io.regionstore.client.AsyncTable;
 import io.regionstore.client.Change;
 import io.regionstore.client.ChangePageReader;
 import io.regionstore.client.ChangeStreamPage;
 import io.regionstore.client.ChangeToken;
 import io.regionstore.client.GatewayClient;
+import io.regionstore.client.RegionInfo;
 import io.regionstore.protocol.ChangeCursor;
 import io.regionstore.protocol.ChangeCursors;
 import io.regionstore.protocol.ChangeKeys;
@@ -31,6 +34,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,33 +42,38 @@ import org.jspecify.annotations.Nullable;
  * transport has accepted their changes, and no read permit, because it may never end.
  */
 final class ReadChangeStreamCall {
-  /** Every change carries a token with all cursors, so a partition with more is divided. */
-  private static final int MAX_CURSOR_COUNT = 64;
+  /** Every change carries a token with a cursor per region, so a partition with more is divided. */
+  private static final int MAX_REGION_COUNT = 64;
 
+  private static final Duration REGION_COUNT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration REGION_COUNT_INTERVAL = Duration.ofSeconds(30);
   private static final int MAX_PAGE_COUNT = 2;
-  private static final long MIN_RESERVED_BYTES = 1 << 20;
-
-  /** The response, its copy, and the decoded changes. */
-  private static final int HEAP_BYTES_PER_PAGE_BYTE = 3;
-
   private static final Duration DEFAULT_HEARTBEAT_INTERVAL = Duration.ofSeconds(5);
 
   private final ReadResources resources;
   private final ServerCallStreamObserver<ReadChangeStreamResponse> observer;
-  private final PageReservation reservation;
+  private final ChangePageMemory memory;
+  private final Supplier<CompletableFuture<List<RegionInfo>>> regionLister;
   private final ChangePageReader reader;
   private final long endPosition;
   private final long heartbeatIntervalNanos;
   private final Deque<ChangeStreamPage> unsentPages = new ArrayDeque<>();
 
   /** The remaining changes of the first of {@link #unsentPages}. */
-  private Iterator<Change> unsentChanges = Collections.emptyIterator();
+  private Iterator<ChangeStreamPage.Part> unsentChanges = Collections.emptyIterator();
+
+  /**
+   * A change's last message needs a chunk, so each message waits for the next part that has one.
+   */
+  private DataChange.@Nullable Builder unsentMessage;
 
   /** Resumes after everything that has been sent. */
   private ChangeToken token;
 
   private EventLoop.@Nullable ScheduledTask stallCheck;
   private long lastHeartbeatNanos;
+  private long nextRegionCountNanos;
+  private boolean hasTooManyRegions;
   private boolean hasBacklog = true;
   private boolean isReading;
   private boolean isClosed;
@@ -72,13 +81,15 @@ final class ReadChangeStreamCall {
   private ReadChangeStreamCall(
       ReadResources resources,
       ServerCallStreamObserver<ReadChangeStreamResponse> observer,
-      ConnectionUsage usage,
+      ChangePageMemory memory,
+      Supplier<CompletableFuture<List<RegionInfo>>> regionLister,
       ChangePageReader reader,
       ChangeToken token,
       ReadChangeStreamRequest request) {
     this.resources = resources;
     this.observer = observer;
-    this.reservation = new PageReservation(resources.memory(), usage);
+    this.memory = memory;
+    this.regionLister = regionLister;
     this.reader = reader;
     this.token = token;
     endPosition =
@@ -93,6 +104,7 @@ final class ReadChangeStreamCall {
     heartbeatIntervalNanos =
         (heartbeatInterval.isZero() ? DEFAULT_HEARTBEAT_INTERVAL : heartbeatInterval).toNanos();
     lastHeartbeatNanos = resources.loop().getMonotonicNanos();
+    nextRegionCountNanos = lastHeartbeatNanos;
   }
 
   /** Called by the handler of the call. */
@@ -102,7 +114,10 @@ final class ReadChangeStreamCall {
       ReadResources resources,
       ReadChangeStreamRequest request,
       ServerCallStreamObserver<ReadChangeStreamResponse> observer) {
-    ConnectionUsage usage = RequestTracer.getCurrentTracer().getConnectionUsage();
+    var memory =
+        new ChangePageMemory(
+            resources.memory(), RequestTracer.getCurrentTracer().getConnectionUsage());
+    AsyncAdmin admin = client.getDelegatedAdmin(CallerInterceptor.getCurrentCaller());
     CompletableFuture<ReadChangeStreamCall> call =
         findStartToken(table, request)
             .thenApply(
@@ -110,8 +125,13 @@ final class ReadChangeStreamCall {
                     new ReadChangeStreamCall(
                         resources,
                         observer,
-                        usage,
-                        client.createChangePageReader(table, token, MAX_PAGE_COUNT),
+                        memory,
+                        () ->
+                            admin
+                                .withDeadlineAfter(REGION_COUNT_TIMEOUT)
+                                .listRegions(table.getName()),
+                        client.createChangePageReader(
+                            table, token, MAX_PAGE_COUNT, memory::tryRetainPage),
                         token,
                         request));
     observer.setOnCancelHandler(
@@ -154,7 +174,7 @@ final class ReadChangeStreamCall {
           stallCheck = resources.loop().schedule(resources.stallTimeout(), this::checkStall);
           return;
         } else if (unsentChanges.hasNext()) {
-          sendChange(unsentChanges.next());
+          sendPart(unsentChanges.next());
         } else if (!unsentPages.isEmpty()) {
           finishPage();
         } else {
@@ -166,11 +186,24 @@ final class ReadChangeStreamCall {
     }
   }
 
-  private void sendChange(Change change) {
+  private void sendPart(ChangeStreamPage.Part part) {
+    Change change = part.change();
     if (change.position() > endPosition) {
       return;
     }
     ChangeStreamPage page = unsentPages.element();
+    DataChange.Builder message =
+        ChangeStreamMessages.encodeChange(change, page.schema().getMessage());
+    if (message.getChunksCount() > 0) {
+      if (unsentMessage != null) {
+        sendMessage(unsentMessage);
+        message = ChangeStreamMessages.encodeContinuation(message);
+      }
+      unsentMessage = message;
+    }
+    if (!part.isLast()) {
+      return;
+    }
     KeyRange range = KeyRange.of(page.result().getCursor());
     switch (change) {
       case Change.RowWrite write ->
@@ -181,15 +214,20 @@ final class ReadChangeStreamCall {
               new KeyRange(range.start(), ByteString.copyFrom(delete.endKey())),
               ChangeKeys.createKeyAfter(delete.position(), new byte[0]));
     }
-    ReadChangeStreamResponse response =
-        ChangeStreamMessages.encodeChange(change, page.schema().getMessage(), token);
-    if (response.getDataChange().getChunksCount() > 0) {
-      observer.onNext(response);
+    if (unsentMessage != null) {
+      sendMessage(ChangeStreamMessages.finishChange(unsentMessage, token));
+      unsentMessage = null;
     }
   }
 
+  private void sendMessage(DataChange.Builder message) {
+    observer.onNext(ReadChangeStreamResponse.newBuilder().setDataChange(message).build());
+  }
+
   private void finishPage() {
-    ChangeCursor cursor = unsentPages.remove().result().getCursor();
+    ChangeStreamPage page = unsentPages.remove();
+    memory.releasePage(page);
+    ChangeCursor cursor = page.result().getCursor();
     advanceToken(
         KeyRange.of(cursor),
         ChangeKeys.getWatermark(cursor) < endPosition
@@ -200,18 +238,20 @@ final class ReadChangeStreamCall {
 
   private void decodeFirstPage() {
     unsentChanges =
-        unsentPages.isEmpty()
-            ? Collections.emptyIterator()
-            : unsentPages.element().decodeChanges().iterator();
+        unsentPages.isEmpty() ? Collections.emptyIterator() : unsentPages.element().iterateParts();
   }
 
   private void finishBatch() {
-    reservation.releaseBytes();
+    memory.releaseUnusedBytes();
     long nowNanos = resources.loop().getMonotonicNanos();
     if (token.getWatermark() >= endPosition) {
       endCall(ChangeStreamMessages.encodeEnd());
-    } else if (token.content.getCursorsCount() > MAX_CURSOR_COUNT) {
+    } else if (hasTooManyRegions) {
       endCall(ChangeStreamMessages.encodeDivision(token));
+    } else if (token.content.getCursorsCount() > MAX_REGION_COUNT
+        && nowNanos - nextRegionCountNanos >= 0) {
+      nextRegionCountNanos = nowNanos + REGION_COUNT_INTERVAL.toNanos();
+      countRegions();
     } else {
       isReading = true;
       if (nowNanos - lastHeartbeatNanos >= heartbeatIntervalNanos) {
@@ -226,10 +266,30 @@ final class ReadChangeStreamCall {
     }
   }
 
+  /** Cursors outnumber the regions after merges. Without a master, the partition stays whole. */
+  private void countRegions() {
+    isReading = true;
+    KeyRange partition = ChangeStreamMessages.getRange(token);
+    Futures.handleOutcome(
+        regionLister.get(),
+        (regions, failure) -> {
+          hasTooManyRegions =
+              failure == null
+                  && regions.stream()
+                          .filter(
+                              region ->
+                                  partition.overlaps(
+                                      KeyRange.copyOf(region.startKey(), region.endKey())))
+                          .count()
+                      > MAX_REGION_COUNT;
+          isReading = false;
+          resources.loop().execute(this::continueCall);
+        });
+  }
+
   private void acquireMemory() {
     if (!isClosed) {
-      reservation.acquireBytes(
-          MIN_RESERVED_BYTES,
+      memory.acquireBytes(
           resources.loop(),
           () ->
               Futures.handleOutcome(
@@ -240,14 +300,6 @@ final class ReadChangeStreamCall {
   private void acceptPages(List<ChangeStreamPage> pages) {
     if (isClosed) {
       return;
-    }
-    long sizeBytes =
-        HEAP_BYTES_PER_PAGE_BYTE
-            * pages.stream().mapToLong(page -> page.result().getChanges().size()).sum();
-    if (!reservation.tryResize(Math.max(MIN_RESERVED_BYTES, sizeBytes), /* isPrefetch= */ false)) {
-      throw new StoreException(
-          ErrorCode.UNAVAILABLE,
-          "the gateway has no memory for %d bytes of changes".formatted(sizeBytes));
     }
     hasBacklog =
         pages.stream().anyMatch(page -> page.hasBacklog() || page.findRemainder().isPresent());
@@ -262,6 +314,7 @@ final class ReadChangeStreamCall {
     continueCall();
   }
 
+  /** Lowers no cursor, since the token of the request may be beyond the end time. */
   private void advanceToken(KeyRange range, ByteString nextChangeKey) {
     List<ChangeCursor> oldCursors = token.content.getCursorsList();
     var cursors = new ArrayList<ChangeCursor>();
@@ -269,12 +322,12 @@ final class ReadChangeStreamCall {
       cursors.addAll(
           ChangeCursors.narrowCursors(oldCursors, new KeyRange(ByteString.EMPTY, range.start())));
     }
-    cursors.add(
-        ChangeCursor.newBuilder()
-            .setStartKey(range.start())
-            .setEndKey(range.end())
-            .setNextChangeKey(nextChangeKey)
-            .build());
+    for (ChangeCursor cursor : ChangeCursors.narrowCursors(oldCursors, range)) {
+      cursors.add(
+          KeyRange.KEY_ORDER.compare(cursor.getNextChangeKey(), nextChangeKey) < 0
+              ? cursor.toBuilder().setNextChangeKey(nextChangeKey).build()
+              : cursor);
+    }
     if (!range.end().isEmpty()) {
       cursors.addAll(
           ChangeCursors.narrowCursors(oldCursors, new KeyRange(range.end(), ByteString.EMPTY)));
@@ -317,8 +370,9 @@ final class ReadChangeStreamCall {
   private void closeCall() {
     isClosed = true;
     unsentPages.clear();
+    unsentMessage = null;
     decodeFirstPage();
     cancelStallCheck();
-    reservation.releaseBytes();
+    memory.releaseAll();
   }
 }

@@ -16,7 +16,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /**
@@ -43,6 +45,7 @@ final class RejectionInterceptor implements ServerInterceptor {
   private final ScheduledExecutorService loop;
   private final Duration clientTimeout;
   private final LongSupplier pendingBytesSupplier;
+  private final Function<ServerCall<?, ?>, CompletableFuture<Void>> callerAdmission;
   private final Map<String, RequestLimits> limitsByMethodName = new HashMap<>();
 
   /**
@@ -52,7 +55,9 @@ final class RejectionInterceptor implements ServerInterceptor {
       GatewayMemory memory,
       ScheduledExecutorService loop,
       Duration clientTimeout,
-      LongSupplier pendingBytesSupplier) {
+      LongSupplier pendingBytesSupplier,
+      Function<ServerCall<?, ?>, CompletableFuture<Void>> callerAdmission) {
+    this.callerAdmission = callerAdmission;
     this.memory = memory;
     this.loop = loop;
     this.clientTimeout = clientTimeout;
@@ -87,7 +92,10 @@ final class RejectionInterceptor implements ServerInterceptor {
                 loop,
                 clientTimeout,
                 admissionCheck)
-            .startCall((ServerCallHandler<InputStream, InputStream>) next, headers);
+            .startCall(
+                (ServerCallHandler<InputStream, InputStream>) next,
+                headers,
+                callerAdmission.apply(call));
   }
 
   private void checkPendingBytes() {

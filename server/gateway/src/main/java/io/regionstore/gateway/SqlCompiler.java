@@ -15,8 +15,10 @@ import java.math.MathContext;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -62,6 +64,7 @@ final class SqlCompiler {
   private final List<Function<AggregateGroup, Value>> groupOutputs = new ArrayList<>();
   private final List<String> inputTexts = new ArrayList<>();
   private final List<String> outputFamilies = new ArrayList<>();
+  private final Map<List<String>, Integer> outputCountsBySource = new HashMap<>();
   private Scan scan = Scan.ALL;
   private @Nullable String seriesText;
   private @Nullable String bucketText;
@@ -109,6 +112,7 @@ final class SqlCompiler {
         isAggregate ? createAggregation() : null,
         columns,
         outputFamilies,
+        outputCountsBySource.values().stream().reduce(1, Math::max),
         rowOutputs,
         groupOutputs);
   }
@@ -173,11 +177,13 @@ final class SqlCompiler {
   private Type compileOutput(String text) {
     Matcher cell = CELL.matcher(text);
     if (text.equalsIgnoreCase("_key")) {
+      outputCountsBySource.merge(List.of(), 1, Integer::sum);
       rowOutputs.add(row -> SqlValues.encodeBytes(row.getKey()));
     } else if (cell.matches()) {
       String family = cell.group(1);
       String qualifier = cell.group(2);
       outputFamilies.add(family);
+      outputCountsBySource.merge(List.of(family, qualifier), 1, Integer::sum);
       rowOutputs.add(
           row ->
               row.getCell(family, qualifier)

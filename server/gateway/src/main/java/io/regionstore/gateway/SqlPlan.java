@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param aggregation null if the query returns rows
  * @param outputFamilies the families that {@code rowOutputs} read
+ * @param maxRepeatCount the most {@code rowOutputs} that return the same key or cell
  */
 record SqlPlan(
     String tableName,
@@ -25,6 +26,7 @@ record SqlPlan(
     @Nullable Aggregation aggregation,
     List<ColumnMetadata> columns,
     List<String> outputFamilies,
+    int maxRepeatCount,
     List<Function<Row, Value>> rowOutputs,
     List<Function<AggregateGroup, Value>> groupOutputs) {
   /** Returns the scan that the conditions select with {@code parameters}. */

@@ -1,12 +1,17 @@
 package io.regionstore.gateway;
 
 import com.google.protobuf.ByteString;
-import io.regionstore.runtime.BackgroundQueue;
 import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
+import io.regionstore.runtime.WeightedSemaphore;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import net.sf.jsqlparser.parser.CCJSqlParser;
 import net.sf.jsqlparser.parser.CCJSqlParserConstants;
 import net.sf.jsqlparser.parser.CCJSqlParserUtil;
@@ -15,6 +20,7 @@ import net.sf.jsqlparser.parser.Token;
 import net.sf.jsqlparser.parser.TokenMgrException;
 import net.sf.jsqlparser.statement.Statements;
 import net.sf.jsqlparser.statement.select.PlainSelect;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compiles queries in the background, and keeps the latest plans. A prepared query is its text, so
@@ -26,14 +32,18 @@ final class SqlPlanCache {
   private static final int MAX_PLAN_COUNT = 256;
   private static final Duration PARSE_TIMEOUT = Duration.ofSeconds(5);
 
+  private static final int MAX_WAITING_COUNT = 1_024;
+  private static final Duration MAX_WAIT_DURATION = Duration.ofSeconds(30);
+
+  private final Environment environment;
   private final EventLoop loop;
-  private final BackgroundQueue queue;
+  private final WeightedSemaphore parserPermit = new WeightedSemaphore("the SQL parser", 1);
   private final LinkedHashMap<ByteString, CompletableFuture<SqlPlan>> plansByQuery =
       new LinkedHashMap<>();
 
   SqlPlanCache(Environment environment) {
     loop = environment.getEventLoop();
-    queue = new BackgroundQueue(environment, "SQL queries");
+    this.environment = environment;
   }
 
   CompletableFuture<SqlPlan> getOrCompile(ByteString query) {
@@ -44,13 +54,54 @@ final class SqlPlanCache {
     }
     CompletableFuture<SqlPlan> plan = plansByQuery.get(query);
     if (plan == null || plan.isCompletedExceptionally()) {
-      plan = queue.submitComputation(query.size(), () -> compileQuery(query.toStringUtf8()));
+      plan = queueCompilation(query.toStringUtf8());
     }
     plansByQuery.putLast(ByteString.copyFrom(query.asReadOnlyByteBuffer()), plan);
     if (plansByQuery.size() > MAX_PLAN_COUNT) {
       plansByQuery.pollFirstEntry();
     }
     return plan;
+  }
+
+  /** A compilation outlives its cancelled calls, so the queue is bounded in length and in time. */
+  private CompletableFuture<SqlPlan> queueCompilation(String query) {
+    checkQueue(parserPermit.getWaitingBytes() < MAX_WAITING_COUNT);
+    long deadlineNanos = loop.getMonotonicNanos() + MAX_WAIT_DURATION.toNanos();
+    return parserPermit.runTask(
+        loop,
+        1,
+        _ -> {
+          checkQueue(loop.getMonotonicNanos() - deadlineNanos < 0);
+          return compileInBackground(query);
+        });
+  }
+
+  private static void checkQueue(boolean isWithinBound) {
+    if (!isWithinBound) {
+      throw new StoreException(ErrorCode.UNAVAILABLE, "the gateway is busy with other SQL queries");
+    }
+  }
+
+  private CompletableFuture<SqlPlan> compileInBackground(String query) {
+    var runningParser = new AtomicReference<@Nullable CCJSqlParser>();
+    return Futures.computeInBackground(
+        environment,
+        () -> {
+          try {
+            return compileQuery(query, runningParser);
+          } finally {
+            runningParser.set(null);
+          }
+        });
+  }
+
+  /** The timer outlives the parser, whose tables it must not retain. */
+  private void scheduleInterruption(AtomicReference<@Nullable CCJSqlParser> runningParser) {
+    loop.schedule(
+        PARSE_TIMEOUT,
+        () ->
+            Optional.ofNullable(runningParser.get())
+                .ifPresent(parser -> parser.interrupted = true));
   }
 
   /**
@@ -75,12 +126,14 @@ final class SqlPlanCache {
     }
   }
 
-  private SqlPlan compileQuery(String query) {
+  private SqlPlan compileQuery(
+      String query, AtomicReference<@Nullable CCJSqlParser> runningParser) {
     Statuses.checkSupported(
         CCJSqlParserUtil.getNestingDepth(query) <= MAX_NESTING_DEPTH,
         "a query with more than %d nested parentheses".formatted(MAX_NESTING_DEPTH));
     CCJSqlParser parser = CCJSqlParserUtil.newParser(query);
-    loop.execute(() -> loop.schedule(PARSE_TIMEOUT, () -> parser.interrupted = true));
+    runningParser.set(parser);
+    loop.execute(() -> scheduleInterruption(runningParser));
     try {
       filterTokens(parser);
       Statements statements = parser.Statements();

@@ -26,6 +26,7 @@ import io.grpc.stub.StreamObserver;
 import io.netty.channel.ReflectiveChannelFactory;
 import io.netty.channel.ServerChannel;
 import io.regionstore.rpc.NettyRuntime;
+import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.WeightedSemaphore;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -89,7 +90,11 @@ class BoundedCallTest {
   void startServer() throws IOException {
     var interceptor =
         new RejectionInterceptor(
-            memory, runtime.getNettyEventLoop(), Duration.ofMillis(100), pendingBytes::get);
+            memory,
+            runtime.getNettyEventLoop(),
+            Duration.ofMillis(100),
+            pendingBytes::get,
+            _ -> Futures.completedVoid());
     var channelFactory =
         new ReflectiveChannelFactory<ServerChannel>(runtime.getServerChannelClass());
     server =

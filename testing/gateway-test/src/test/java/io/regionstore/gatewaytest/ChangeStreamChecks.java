@@ -143,6 +143,27 @@ class ChangeStreamChecks {
   }
 
   @Test
+  void joinsMessagesOfChangeWithManyMutations() {
+    admin.createTable(defineTable("wide-change"));
+    List<String> qualifiers = IntStream.range(0, 30_000).mapToObj(Integer::toString).toList();
+    RowMutation row = RowMutation.create(TableId.of("wide-change"), "a");
+    qualifiers.forEach(qualifier -> row.setCell("f", qualifier, "v"));
+    data.mutateRow(row);
+    data.mutateRow(RowMutation.create(TableId.of("wide-change"), "b").setCell("f", "q", "v"));
+
+    List<ChangeStreamMutation> changes =
+        readChanges(createQuery("wide-change").startTime(Instant.EPOCH), 2);
+
+    assertThat(
+            changes.getFirst().getEntries().stream()
+                .map(entry -> ((SetCell) entry).getQualifier().toStringUtf8())
+                .sorted()
+                .toList())
+        .isEqualTo(qualifiers.stream().sorted().toList());
+    assertThat(describeChange(changes.getLast())).isEqualTo("b [f:q=v]");
+  }
+
+  @Test
   void enablesAndDisablesStream() {
     assertThat(admin.createTable(CreateTableRequest.of("updated")).getChangeStreamRetention())
         .isNull();

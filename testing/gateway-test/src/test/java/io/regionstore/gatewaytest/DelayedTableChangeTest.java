@@ -11,6 +11,9 @@ import com.google.bigtable.admin.v2.DeleteTableRequest;
 import com.google.bigtable.admin.v2.DropRowRangeRequest;
 import com.google.bigtable.admin.v2.GetTableRequest;
 import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
+import com.google.bigtable.v2.BigtableGrpc;
+import com.google.bigtable.v2.MutateRowRequest;
+import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.netty.NettyChannelBuilder;
@@ -22,6 +25,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -100,6 +104,29 @@ class DelayedTableChangeTest {
 
     call.get();
     assertThat(hasRow("awaited")).isFalse();
+  }
+
+  /**
+   * Only changes of tables wait for a ping. A row's write should not apply after its cancellation.
+   */
+  @Test
+  @Tag("expected-failure")
+  void appliesRowWriteWhoseCancellationIsInTransit() throws Exception {
+    createTableWithRow("late-write");
+    MutateRowRequest.Builder delete =
+        MutateRowRequest.newBuilder()
+            .setTableName(TABLE_PREFIX + "late-write")
+            .setRowKey(ByteString.copyFromUtf8("row"));
+    delete.addMutationsBuilder().getDeleteFromRowBuilder();
+    proxy.holdRequests();
+    Future<?> call = BigtableGrpc.newFutureStub(channel).mutateRow(delete.build());
+    byte[] request = awaitHeldRequest("late-write");
+    call.cancel(true);
+    GATEWAY.getClient().getTable("late-write").put("row", "f", "q", "later value");
+
+    proxy.sendBytes(request);
+
+    await().atMost(Duration.ofMinutes(1)).until(() -> !hasRow("late-write"));
   }
 
   private void createTableWithRow(String tableName) throws Exception {

@@ -1,5 +1,6 @@
 package io.regionstore.gatewaytest;
 
+import static io.regionstore.gatewaytest.ConcurrentCalls.runConcurrently;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,18 +9,15 @@ import com.google.bigtable.v2.MutateRowsResponse;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.ReadRowsResponse;
 import com.google.common.collect.Streams;
-import com.google.common.util.concurrent.Futures;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.regionstore.client.Retention;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.TableDefinition;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Executors;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -156,15 +154,6 @@ class GatewayMemoryTest {
         .map(
             responses -> Streams.stream(responses).mapToInt(ReadRowsResponse::getChunksCount).sum())
         .containsOnly(2_300_000);
-  }
-
-  private static <T> List<T> runConcurrently(int callCount, Callable<T> call)
-      throws InterruptedException {
-    try (var executor = Executors.newCachedThreadPool()) {
-      return executor.invokeAll(Collections.nCopies(callCount, call)).stream()
-          .map(Futures::getUnchecked)
-          .toList();
-    }
   }
 
   private static void assertEntryStatuses(MutateRowsRequest request, Status.Code expectedCode) {

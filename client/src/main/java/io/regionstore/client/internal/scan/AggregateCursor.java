@@ -1,11 +1,11 @@
 package io.regionstore.client.internal.scan;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.regionstore.client.AggregateGroup;
+import io.regionstore.client.AggregateMemory;
 import io.regionstore.client.AggregateReader;
 import io.regionstore.client.Aggregation;
 import io.regionstore.client.ColumnSummary;
+import io.regionstore.client.RequestRefusedException;
 import io.regionstore.client.Scan;
 import io.regionstore.client.internal.core.Arguments;
 import io.regionstore.client.internal.core.CallerScope;
@@ -35,11 +35,21 @@ public final class AggregateCursor implements AggregateReader {
   /** A part reads no further page while this many bytes of its pages wait to be combined. */
   private static final int MAX_BUFFERED_BYTES = 128 << 10;
 
+  /** The expected heap of a page until the first one has arrived. */
+  private static final int INITIAL_PAGE_HEAP_BYTES = 2 << 20;
+
   /** A key range, and its pages that have not been combined. */
   private static final class Part {
     final ScanCursor cursor;
     final Deque<AggregatePage> pages = new ArrayDeque<>();
     long bufferedBytes;
+
+    /** The estimated heap of {@link #pages}. */
+    long heapBytes;
+
+    /** The expected heap of the page that is being prefetched. */
+    long prefetchBytes;
+
     boolean isReading;
 
     Part(ScanCursor cursor) {
@@ -50,6 +60,8 @@ public final class AggregateCursor implements AggregateReader {
   private final TableRouter router;
   private final boolean isDivisible;
   private final GroupAccumulator groups;
+  private final AggregateMemory memory;
+  private final long maxReadBytes;
 
   /** In scan order. Only the first {@link #MAX_PART_COUNT} are read. */
   private final List<Part> parts = new ArrayList<>();
@@ -57,12 +69,26 @@ public final class AggregateCursor implements AggregateReader {
   /** The first cursor that has received a page. */
   private @Nullable ScanCursor referenceCursor;
 
-  private CompletableFuture<List<AggregateGroup>> latestRead = completedFuture(List.of());
+  private long latestPageHeapBytes = INITIAL_PAGE_HEAP_BYTES;
+  private @Nullable CompletableFuture<List<AggregateGroup>> pendingRead;
   private @Nullable Throwable failure;
   private final PageBuffer<List<AggregateGroup>> buffer;
 
   public AggregateCursor(
       TableReader tableReader, Scan scan, Aggregation aggregation, CallerScope scope) {
+    this(tableReader, scan, aggregation, scope, null, AggregateMemory.UNLIMITED, Long.MAX_VALUE);
+  }
+
+  AggregateCursor(
+      TableReader tableReader,
+      Scan scan,
+      Aggregation aggregation,
+      CallerScope scope,
+      @Nullable DefaultQueryReader query,
+      AggregateMemory memory,
+      long maxReadBytes) {
+    this.memory = memory;
+    this.maxReadBytes = maxReadBytes;
     router = tableReader.router;
     buffer = PageBuffer.createWithoutRetries(router.context, this::startRead);
     isDivisible =
@@ -76,6 +102,7 @@ public final class AggregateCursor implements AggregateReader {
                 needsCells ? scan : scan.withSelection(scan.selection.withKeysOnly()),
                 aggregation,
                 scope.withCancellation(this::hasFailed))));
+    parts.get(0).cursor.query = query;
   }
 
   @Override
@@ -110,29 +137,48 @@ public final class AggregateCursor implements AggregateReader {
 
   private CompletableFuture<List<AggregateGroup>> startRead() {
     var result = new CompletableFuture<List<AggregateGroup>>();
-    latestRead = result;
+    pendingRead = result;
     continueRead();
     return result;
   }
 
   private void continueRead() {
     List<PartialGroup> completeGroups = List.of();
-    if (!latestRead.isDone() && failure == null) {
+    if (pendingRead != null && failure == null) {
       try {
-        Arguments.runCheck(this::combinePages);
-        completeGroups = groups.takeCompleteGroups();
+        if (!groups.hasCompleteGroups()) {
+          Arguments.runCheck(this::combinePages);
+        }
+        completeGroups = groups.takeCompleteGroups(maxReadBytes);
       } catch (RuntimeException invalid) {
         failure = invalid;
       }
     }
+    long heapBytes = estimateHeapBytes();
+    if (failure == null && !memory.tryResize(heapBytes, /* isPrefetch= */ false)) {
+      failure =
+          new RequestRefusedException("no memory for %d bytes of groups".formatted(heapBytes));
+    }
     for (int index = 0; index < Math.min(MAX_PART_COUNT, parts.size()) && !hasFailed(); index++) {
-      readPageIfIdle(parts.get(index));
+      readPageIfIdle(parts.get(index), /* isPrefetch= */ index > 0);
     }
     if (failure != null) {
-      latestRead.completeExceptionally(failure);
-    } else if (!completeGroups.isEmpty() || parts.isEmpty()) {
-      latestRead.complete(completeGroups.stream().map(AggregateCursor::decodeGroup).toList());
+      groups.discardGroups();
+      parts.forEach(part -> part.pages.clear());
     }
+    CompletableFuture<List<AggregateGroup>> read = pendingRead;
+    if (read != null && failure != null) {
+      pendingRead = null;
+      read.completeExceptionally(failure);
+    } else if (read != null && (!completeGroups.isEmpty() || parts.isEmpty())) {
+      pendingRead = null;
+      read.complete(completeGroups.stream().map(AggregateCursor::decodeGroup).toList());
+    }
+  }
+
+  private long estimateHeapBytes() {
+    return groups.getHeapBytes()
+        + parts.stream().mapToLong(part -> part.heapBytes + part.prefetchBytes).sum();
   }
 
   private void combinePages() {
@@ -142,6 +188,7 @@ public final class AggregateCursor implements AggregateReader {
         part.pages.remove().getGroupsList().forEach(groups::addGroup);
       }
       part.bufferedBytes = 0;
+      part.heapBytes = 0;
       if (part.isReading || !part.cursor.isFinished()) {
         return;
       }
@@ -150,9 +197,15 @@ public final class AggregateCursor implements AggregateReader {
     groups.finishSeries();
   }
 
-  private void readPageIfIdle(Part part) {
+  private void readPageIfIdle(Part part, boolean isPrefetch) {
     if (part.isReading || part.cursor.isFinished() || part.bufferedBytes >= MAX_BUFFERED_BYTES) {
       return;
+    }
+    if (isPrefetch) {
+      if (!memory.tryResize(estimateHeapBytes() + latestPageHeapBytes, /* isPrefetch= */ true)) {
+        return;
+      }
+      part.prefetchBytes = latestPageHeapBytes;
     }
     if (isDivisible && part.equals(parts.get(parts.size() - 1))) {
       part.cursor.splitAtRegionEnd().ifPresent(remainder -> parts.add(new Part(remainder)));
@@ -172,9 +225,13 @@ public final class AggregateCursor implements AggregateReader {
     }
     part.cursor.checkSameTableAndSeries(referenceCursor);
     part.isReading = false;
+    part.prefetchBytes = 0;
+    latestPageHeapBytes =
+        page.getGroupsList().stream().mapToLong(GroupAccumulator::estimateHeapBytes).sum();
     if (page.getGroupsCount() > 0) {
       part.pages.add(page);
       part.bufferedBytes += page.getSerializedSize();
+      part.heapBytes += latestPageHeapBytes;
     }
   }
 

@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +62,7 @@ public final class ChangePoller implements ChangeReader, ChangePageReader {
   private final CallerScope scope;
   private final ChangeQuery.Mode mode;
   private final int maxPageCount;
+  private final Predicate<ChangeStreamPage> admission;
   private final Map<ByteString, ChangeCursor> cursorsByStartKey = new TreeMap<>(KeyRange.KEY_ORDER);
 
   /** The start keys of the cursors that have never been caught up. */
@@ -69,7 +72,7 @@ public final class ChangePoller implements ChangeReader, ChangePageReader {
   private final Queue<IdleCursor> idleCursors = new ArrayDeque<>();
 
   /** The cursors that wait for a request of their own. */
-  private final Queue<ChangeCursor> backlogCursors = new ArrayDeque<>();
+  private final Deque<ChangeCursor> backlogCursors = new ArrayDeque<>();
 
   private List<ChangeStreamPage> pages = new ArrayList<>();
 
@@ -95,6 +98,7 @@ public final class ChangePoller implements ChangeReader, ChangePageReader {
       ChangeTokenContent start,
       ChangeQuery.Mode mode,
       int maxPageCount,
+      Predicate<ChangeStreamPage> admission,
       CallerScope scope) {
     this.fetcher = fetcher;
     this.router = fetcher.router;
@@ -102,6 +106,7 @@ public final class ChangePoller implements ChangeReader, ChangePageReader {
     this.scope = scope;
     this.mode = mode;
     this.maxPageCount = maxPageCount;
+    this.admission = admission;
     batchBuffer =
         PageBuffer.createWithoutRetries(
             router.context, () -> awaitPages().thenApply(this::createBatch));
@@ -120,7 +125,8 @@ public final class ChangePoller implements ChangeReader, ChangePageReader {
         ChangeTokenContent.newBuilder()
             .addCursors(ChangeCursor.newBuilder().setStartKey(range.start()).setEndKey(range.end()))
             .build();
-    var poller = new ChangePoller(fetcher, start, mode, DEFAULT_MAX_PAGE_COUNT, scope);
+    var poller =
+        new ChangePoller(fetcher, start, mode, DEFAULT_MAX_PAGE_COUNT, page -> true, scope);
     // The first attempt takes the stream from a cached schema, which may be outdated.
     return poller
         .awaitCaughtUp()
@@ -232,8 +238,13 @@ public final class ChangePoller implements ChangeReader, ChangePageReader {
             failure =
                 createExpiryError(
                     "the cluster has returned to a copy that lacks changes before the token");
-          } else {
+          } else if (admission.test(page)) {
             pages.add(page);
+          } else {
+            // The read ends, so that its caller can reserve memory before the next request.
+            backlogCursors.addFirst(cursor);
+            completeRead();
+            return;
           }
           if (failure != null || runningCount == 0) {
             completeRead();

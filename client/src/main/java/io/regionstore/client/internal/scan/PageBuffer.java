@@ -58,6 +58,7 @@ public final class PageBuffer<P> {
     return result;
   }
 
+  @SuppressWarnings("ReferenceEquality") // A future identifies its read.
   private CompletableFuture<P> deliverPage(CompletableFuture<P> result) {
     if (!latestResult.isDone()) {
       throw new InvalidRequestException("the previous read has not completed");
@@ -77,6 +78,8 @@ public final class PageBuffer<P> {
               nextPage = null;
             }
           } else if (result.complete(page)) {
+            // A completed result would retain its page until the next read.
+            latestResult = latestResult == result ? Futures.completedVoid() : latestResult;
             nextPage = prefetches ? fetcher.get() : null;
           }
         });

@@ -67,6 +67,9 @@ public final class ScanCursor {
   /** The schema of the latest page. All pages come from the same table. */
   public @Nullable Schema pageSchema;
 
+  /** The query that this cursor is a part of. */
+  @Nullable DefaultQueryReader query;
+
   public ScanCursor(TableReader tableReader, Scan scan, CallerScope scope) {
     this(tableReader, scan, scope, null);
   }
@@ -93,7 +96,13 @@ public final class ScanCursor {
 
   /** Reads one page of an unfinished cursor from {@link #forAggregate}. */
   CompletableFuture<AggregatePage> readAggregatePage() {
-    return readPagesWhile(noRows -> false).thenApply(unused -> latestAggregate);
+    return readPagesWhile(noRows -> false).thenApply(unused -> takeAggregatePage());
+  }
+
+  private AggregatePage takeAggregatePage() {
+    AggregatePage page = latestAggregate;
+    latestAggregate = AggregatePage.getDefaultInstance();
+    return page;
   }
 
   /**
@@ -109,6 +118,7 @@ public final class ScanCursor {
     var remainder = new ScanCursor(tableReader, scan, scope);
     remainder.aggregation = aggregation;
     remainder.pageSchema = pageSchema;
+    remainder.query = query;
     remainder.seriesPrefixLength = seriesPrefixLength;
     remainder.remainingRange = new KeyRange(boundary, remainingRange.end());
     remainingRange = new KeyRange(remainingRange.start(), boundary);
@@ -260,6 +270,9 @@ public final class ScanCursor {
     @Override
     public void sendAttempt(Schema schema, Address owner) {
       schema.checkFamilies(scan.selection);
+      if (query != null) {
+        query.checkSchema(schema);
+      }
       attemptPrefixLength = resolveSeriesPrefixLength(schema);
       attemptAggregate = aggregation == null ? null : schema.encodeAggregation(aggregation);
       int maxRowCount = getMaxPageRowCount();
@@ -276,7 +289,12 @@ public final class ScanCursor {
 
     @Override
     public void reportFailure(RegionStoreException failure) {
-      result.completeExceptionally(failure);
+      // The debt of the previous page can outlast the timeout if that page had a large row.
+      if (pageSchema != null && router.retryPolicy.hasTimedOutAtRateLimit(this)) {
+        router.start(new PageRead(consumer, result));
+      } else {
+        result.completeExceptionally(failure);
+      }
     }
 
     Selection getSelection() {
@@ -316,6 +334,9 @@ public final class ScanCursor {
       List<Row> rows = decodeRows(schema, BackingArray.getOrCopy(response.getRows()));
       router.finish(this);
       pageSchema = schema;
+      if (query != null) {
+        query.recordPage(schema);
+      }
       seriesPrefixLength = attemptPrefixLength;
       seriesProgress = response.getSeriesProgress();
       latestAggregate = response.getAggregate();

@@ -1,0 +1,100 @@
+package io.regionstore.gateway;
+
+import io.regionstore.client.AggregateMemory;
+import io.regionstore.runtime.WeightedSemaphore;
+import java.util.concurrent.Executor;
+
+/**
+ * The memory of one attempt at a query: a page of results, and the groups of an aggregate. An
+ * attempt never waits once it has started. If it needs more than is free, the call releases it, and
+ * resumes in a further attempt that first waits for the larger size.
+ */
+final class QueryMemory implements AggregateMemory {
+  static final long MIN_PAGE_BYTES = 1 << 20;
+
+  /** The reservation of the page covers these, so a small aggregate never waits for a large one. */
+  private static final long MAX_UNRESERVED_GROUP_BYTES = MIN_PAGE_BYTES / 2;
+
+  private final GatewayMemory memory;
+  private final ConnectionUsage usage;
+  private final PageReservation pageReservation;
+  private final WeightedSemaphore.Reservation groupReservation;
+
+  // The sizes that this attempt keeps until its end. A refusal raises them for the next attempt.
+  private long minPageBytes;
+  private long minGroupBytes;
+
+  private long reservedGroupBytes;
+  private boolean isExceeded;
+  private boolean isReleased;
+
+  QueryMemory(GatewayMemory memory, ConnectionUsage usage) {
+    this(memory, usage, MIN_PAGE_BYTES, 0);
+  }
+
+  private QueryMemory(
+      GatewayMemory memory, ConnectionUsage usage, long minPageBytes, long minGroupBytes) {
+    this.memory = memory;
+    this.usage = usage;
+    this.minPageBytes = minPageBytes;
+    this.minGroupBytes = minGroupBytes;
+    pageReservation = new PageReservation(memory, usage);
+    groupReservation = memory.groups.createReservation(usage);
+  }
+
+  /** Runs {@code callback} once the attempt may start: at once, or later on {@code loop}. */
+  void acquireBytes(Executor loop, Runnable callback) {
+    reservedGroupBytes = minGroupBytes;
+    groupReservation.acquireBytes(
+        minGroupBytes, loop, () -> pageReservation.acquireBytes(minPageBytes, loop, callback));
+  }
+
+  boolean tryResizePage(long sizeBytes) {
+    if (pageReservation.tryResize(Math.max(minPageBytes, sizeBytes), /* isPrefetch= */ false)) {
+      return true;
+    }
+    isExceeded = true;
+    minPageBytes = sizeBytes;
+    return false;
+  }
+
+  @Override
+  public boolean tryResize(long sizeBytes, boolean isPrefetch) {
+    if (isReleased) {
+      return false;
+    }
+    long newBytes = Math.max(minGroupBytes, sizeBytes - MAX_UNRESERVED_GROUP_BYTES);
+    long capacityBytes = memory.groups.getCapacityBytes();
+    boolean yieldsToWaiters =
+        newBytes > reservedGroupBytes
+            && (isPrefetch || reservedGroupBytes == 0)
+            && memory.groups.hasWaiters();
+    if (!yieldsToWaiters
+        && groupReservation.tryResize(newBytes, capacityBytes / (isPrefetch ? 2 : 1))) {
+      reservedGroupBytes = newBytes;
+      return true;
+    }
+    if (!isPrefetch) {
+      isExceeded = true;
+      // The doubling bounds the repeated work by that of the last attempt.
+      minGroupBytes = 2 * newBytes;
+    }
+    return false;
+  }
+
+  /** Returns whether this attempt has needed more memory than was free. */
+  boolean isExceeded() {
+    return isExceeded;
+  }
+
+  QueryMemory createForNextAttempt() {
+    return new QueryMemory(memory, usage, minPageBytes, minGroupBytes);
+  }
+
+  /** Also cancels a wait. */
+  void releaseBytes() {
+    isReleased = true;
+    pageReservation.releaseBytes();
+    groupReservation.releaseBytes();
+  }
+}
