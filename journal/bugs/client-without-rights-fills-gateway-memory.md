@@ -1,6 +1,6 @@
 # A client without any right filled a gateway's memory
 
-A review of [rights in the servers](../decisions/rights-in-the-servers.md) predicted it. 8,000 calls that never send their request, over eight connections, need more than the memory for writes.
+A review of [rights in the servers](../decisions/rights-in-the-servers.md) predicted it. On a gateway of 0.4.0, such a client started 8,000 writes over eight connections and never sent their requests. They held the memory for writes until their deadline, and the excess got `UNAVAILABLE`.
 
 **Cause.** Only the servers check rights, and they see a call after the gateway has received and parsed it.
 

@@ -13,7 +13,7 @@ does not fit is discarded, and read again when it is next and its size is reserv
 
 **Cost.** Under memory pressure a row is read twice, and the rest of its batch in separate requests. The effect on throughput was not measured.
 
-**What remains.** Each shard decodes one response before it is charged. A filter can make that 128 MiB.
+**What remains.** Each shard decodes one response before it is charged. A filter can make that 128 MiB, which [did not exhaust the heap](change-with-many-cells-exhausts-gateway-heap.md) of a gateway with eight shards.
 
 **Tests.** `readsRowSetLargerThanHeap` and `servesConcurrentReadsOfWideRow` of `GatewayMemoryTest`, and
 `GatewayTimeoutTest.failsStalledReadWhileOthersWaitForMemory`, failed without the fix. `servesConcurrentReadsOfLargeRows` passed without it too.
