@@ -7,27 +7,34 @@ import io.regionstore.fileservice.erasure.RangeSource;
 import io.regionstore.fileservice.erasure.ShardRead;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.runtime.Environment;
+import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
 import io.regionstore.runtime.TaskLimiter;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 
 /**
  * Reads ranges of erasure-coded files. A range comes from the server of its data shard. If that
  * fails or is slow, a degraded read computes it from the same range of other shards.
  *
- * <p>If the network is the limit, a hedge shortens nothing and multiplies the load. So a bulk read
- * is not hedged while its servers deliver other responses, and few reads are hedged at a time.
+ * <p>If the network is the limit, a degraded read shortens nothing and multiplies the load. So a
+ * server that delivers other responses counts as neither failed nor suspect, and few reads are
+ * hedged at a time.
  */
 final class ShardReader {
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
+  /** A call fails once its server has responded to no read for this long. */
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Bounds the wait behind other responses. */
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
 
   /** A hedge costs up to six reads, so it waits much longer than one between replicas. */
   private static final Duration MIN_HEDGE_DELAY = Duration.ofMillis(30);
@@ -47,6 +54,7 @@ final class ShardReader {
           FileMethods.READ_BULK, MIN_HEDGE_DELAY.multipliedBy(10), HEDGE_LATENCY_FACTOR);
   private final Set<Long> recentlyReloadedFileIds = new HashSet<>();
   private final TaskLimiter hedgedReads;
+  private final Map<RemoteServer, Long> lastResponseNanosByServer = new HashMap<>();
 
   ShardReader(Environment environment, ServerDirectory directory, SealedFileCache cache) {
     this.environment = environment;
@@ -70,8 +78,36 @@ final class ShardReader {
 
   private record FileShards(long fileId, ErasureCode code, List<RemoteServer> servers) {}
 
-  private static boolean isSuspect(RemoteServer server) {
-    return !server.isResponsive() || server.isUnresponsiveSinceReadFailure();
+  /** A probe also times out on a busy link. */
+  private boolean isSuspect(RemoteServer server) {
+    return server.isUnresponsiveSinceReadFailure()
+        || (!server.isResponsive() && !hasRespondedWithin(server, PROGRESS_TIMEOUT));
+  }
+
+  private boolean hasRespondedWithin(RemoteServer server, Duration period) {
+    Long responseNanos = lastResponseNanosByServer.get(server);
+    return responseNanos != null && loop.getMonotonicNanos() - responseNanos < period.toNanos();
+  }
+
+  /**
+   * Fails {@code call} after a {@link #PROGRESS_TIMEOUT} without any response of {@code server}.
+   */
+  private void failWithoutProgress(RemoteServer server, CompletableFuture<byte[]> call) {
+    EventLoop.ScheduledTask timer =
+        loop.schedule(
+            PROGRESS_TIMEOUT,
+            () -> {
+              if (hasRespondedWithin(server, PROGRESS_TIMEOUT)) {
+                failWithoutProgress(server, call);
+              } else {
+                call.completeExceptionally(
+                    new StoreException(
+                        ErrorCode.UNAVAILABLE,
+                        "%s: no read has completed in %s"
+                            .formatted(server.getName(), PROGRESS_TIMEOUT)));
+              }
+            });
+    Futures.handleOutcome(call, (_, _) -> timer.cancel());
   }
 
   /** One read of a range of one shard. */
@@ -81,6 +117,7 @@ final class ShardReader {
     private final RangeRequest range;
     private final HedgedReader.ReadClass readClass;
     private final ShardRead read;
+    private final long startNanos = loop.getMonotonicNanos();
     private final Set<RemoteServer> awaitedServers = new HashSet<>();
 
     /** Completes once the read has ended, and only calls to servers that may be down remain. */
@@ -127,24 +164,26 @@ final class ShardReader {
       }
       RemoteServer server = shards.servers().get(index);
       long shardId = shards.code().getShardId(shards.fileId(), index);
-      long startNanos = loop.getMonotonicNanos();
+      long callNanos = loop.getMonotonicNanos();
       awaitedServers.add(server);
-      return server
-          .call(
-              readClass.method,
-              new RangeRequest(shardId, range.offset(), range.length()),
-              READ_TIMEOUT)
-          .whenComplete(
-              (_, failure) -> {
-                if (failure == null) {
-                  readClass.recordLatency(loop.getMonotonicNanos() - startNanos);
-                  if (!range.isSmall()) {
-                    server.reportBulkResponse();
-                  }
-                }
-                awaitedServers.remove(server);
-                detectTransferEnd();
-              });
+      CompletableFuture<byte[]> call =
+          server
+              .call(
+                  readClass.method,
+                  new RangeRequest(shardId, range.offset(), range.length()),
+                  READ_TIMEOUT)
+              .thenApply(
+                  bytes -> {
+                    readClass.recordLatency(loop.getMonotonicNanos() - callNanos);
+                    lastResponseNanosByServer.put(server, loop.getMonotonicNanos());
+                    return bytes;
+                  });
+      failWithoutProgress(server, call);
+      return call.whenComplete(
+          (_, _) -> {
+            awaitedServers.remove(server);
+            detectTransferEnd();
+          });
     }
 
     private void detectTransferEnd() {
@@ -154,32 +193,19 @@ final class ShardReader {
     }
 
     private void scheduleHedges() {
-      Map<RemoteServer, Long> responseCounts =
-          range.isSmall()
-              ? Map.of()
-              : awaitedServers.stream()
-                  .collect(Collectors.toMap(it -> it, RemoteServer::getBulkResponseCount));
+      Duration delay = readClass.getHedgeDelay(range);
       hedgeTimer =
           loop.schedule(
-              readClass.getHedgeDelay(range),
+              delay,
               () -> {
-                if (isHedged) {
-                  var _ = hedgeUnlessProgressing(responseCounts);
-                } else {
-                  var _ = hedgedReads.submit(() -> hedgeUnlessProgressing(responseCounts));
-                }
+                var _ = isHedged ? hedgeIfDue(delay) : hedgedReads.submit(() -> hedgeIfDue(delay));
               });
     }
 
     /** Completes once this read no longer counts as hedged. */
-    private CompletableFuture<Void> hedgeUnlessProgressing(Map<RemoteServer, Long> responseCounts) {
-      if (isDone) {
-        return Futures.completedVoid();
-      }
-      if (awaitedServers.stream()
-          .anyMatch(
-              it -> it.getBulkResponseCount() <= responseCounts.getOrDefault(it, Long.MAX_VALUE))) {
-        sendHedges();
+    private CompletableFuture<Void> hedgeIfDue(Duration delay) {
+      if (!isDone && !isQueuedBulkRead(delay)) {
+        sendHedges(delay);
       }
       if (!isDone) {
         scheduleHedges();
@@ -187,13 +213,22 @@ final class ShardReader {
       return isHedged ? transferEnd : Futures.completedVoid();
     }
 
-    private void sendHedges() {
+    /** An older read may be stuck on a sector, while its server responds to others. */
+    private boolean isQueuedBulkRead(Duration delay) {
+      return !range.isSmall()
+          && loop.getMonotonicNanos() - startNanos < PROGRESS_TIMEOUT.toNanos()
+          && awaitedServers.stream().allMatch(server -> hasRespondedWithin(server, delay));
+    }
+
+    private void sendHedges(Duration delay) {
       isHedged = true;
       for (int slowIndex : read.sendHedges()) {
-        // Later reads avoid the server until it responds to the probe or to any other call.
         RemoteServer server = shards.servers().get(slowIndex);
-        server.reportReadFailure();
-        Futures.logFailure(server.probeStatus(), "probing " + server.getName());
+        if (!hasRespondedWithin(server, delay)) {
+          // Later reads avoid the server until it responds to the probe or to any other call.
+          server.reportReadFailure();
+          Futures.logFailure(server.probeStatus(), "probing " + server.getName());
+        }
       }
     }
   }

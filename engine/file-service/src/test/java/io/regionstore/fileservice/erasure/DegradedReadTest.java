@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DegradedReadTest {
@@ -83,17 +84,17 @@ class DegradedReadTest {
     fixture.assertContents();
   }
 
-  /** The reads queue for 1.3 s, after a light load has made the usual latency short. */
+  /** The reads queue after a light load has made the usual latency short. */
   @ParameterizedTest
-  @ValueSource(ints = {16_000, 100_000})
-  void addsFewCallsOnSaturatedLink(int length) {
+  @CsvSource({"16000, 1300", "100000, 1300", "16000, 8000", "100000, 8000"})
+  void addsFewCallsOnSaturatedLink(int length, int queueMillis) {
     fixture.assertContents();
     cluster.runForSeconds(5);
     int readCount = 600;
     var network = fixture.simulation.getNetwork();
     network.limitBandwidth(
         (_, destination) -> destination.equals(fixture.client.process().getAddress()),
-        10L * readCount * length / 13);
+        1000L * readCount * length / queueMillis);
     NetworkRule calls =
         network.delayMessages(
             NetworkRule.matchRequests(FileMethods.READ_SMALL)
