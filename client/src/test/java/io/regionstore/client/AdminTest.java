@@ -13,6 +13,7 @@ import io.regionstore.protocol.NodeWaitList;
 import io.regionstore.protocol.RegionList;
 import io.regionstore.protocol.RegionPageToken;
 import io.regionstore.protocol.RegionSummary;
+import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
@@ -199,6 +200,29 @@ class AdminTest extends SimulatedClientTest {
     assertThatThrownBy(() -> await(admin.moveRegion(1, "server1")))
         .isInstanceOf(OutcomeUnknownException.class);
     assertThatThrownBy(() -> await(admin.listTables())).isInstanceOf(RequestRefusedException.class);
+  }
+
+  @Test
+  void failsIfOldMasterIgnoresChangeRetention() {
+    TableSchema schema = TableSchema.newBuilder().setName("vehicles").build();
+    firstServer.serve(AdminMethods.CREATE_TABLE, request -> schema);
+    firstServer.serve(AdminMethods.ALTER_TABLE, request -> schema);
+    Duration retention = Duration.ofDays(1);
+
+    assertThatThrownBy(
+            () ->
+                await(
+                    admin.createTable(
+                        TableDefinition.create("vehicles")
+                            .withFamily("f")
+                            .withChangeRetention(retention))))
+        .hasMessageContaining("has no change stream");
+    assertThatThrownBy(
+            () ->
+                await(
+                    admin.alterTable(
+                        "vehicles", List.of(new TableChange.SetChangeRetention(retention)))))
+        .hasMessageContaining("has no change stream");
   }
 
   @Test

@@ -103,7 +103,10 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
                   Kind.WRITE,
                   AdminMethods.CREATE_TABLE,
                   () -> request.setRequestId(admin.createRequestId()).build())
-              .thenApply(AdminMessages::decodeTable);
+              .thenApply(
+                  schema ->
+                      AdminMessages.decodeChangedTable(
+                          schema, request.getSchema().getChangeRetentionMicros()));
         });
   }
 
@@ -148,7 +151,8 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
             AdminMethods.ALTER_TABLE,
             request.getTableName(),
             tableId -> request.setTableId(tableId).setRequestId(admin.createRequestId()).build())
-        .thenApply(AdminMessages::decodeTable);
+        .thenApply(
+            schema -> AdminMessages.decodeChangedTable(schema, request.getChangeRetentionMicros()));
   }
 
   @Override

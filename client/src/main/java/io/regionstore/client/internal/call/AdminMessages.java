@@ -5,6 +5,7 @@ import io.regionstore.client.ClockInfo;
 import io.regionstore.client.ClusterSummary;
 import io.regionstore.client.FamilyDefinition;
 import io.regionstore.client.NodeInfo;
+import io.regionstore.client.OutcomeUnknownException;
 import io.regionstore.client.RegionInfo;
 import io.regionstore.client.Retention;
 import io.regionstore.client.ServerInfo;
@@ -63,6 +64,21 @@ public final class AdminMessages {
         schema.getSeriesPrefixLength(),
         schema.getHasMillisecondTimestamps(),
         Duration.of(schema.getChangeRetentionMicros(), ChronoUnit.MICROS));
+  }
+
+  /** Decodes the response to a creation or alteration, unless the master has ignored its stream. */
+  public static TableDefinition decodeChangedTable(
+      TableSchema schema, long requestedRetentionMicros) {
+    if (requestedRetentionMicros != 0 && schema.getChangeRetentionMicros() == 0) {
+      // Every other class of failure states that the request had no effect.
+      throw new OutcomeUnknownException(
+          "table '"
+              + schema.getName()
+              + "' has no change stream, because a master of release 0.3.0 or earlier ignores the change retention."
+              + " The rest of the request was applied. Upgrade the cluster, and set the change retention again",
+          null);
+    }
+    return decodeTable(schema);
   }
 
   public static void addChange(AlterTableRequest.Builder request, TableChange change) {
