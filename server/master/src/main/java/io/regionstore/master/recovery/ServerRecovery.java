@@ -160,7 +160,7 @@ public final class ServerRecovery {
             server ->
                 failuresByOwnerId.put(
                     server.getId(),
-                    "the log of %s has been stalled for %d s"
+                    "the log of %s has been stalled for %d s, which stops its writes, but not always its reads"
                         .formatted(server.record.getName(), server.getLogStall().toSeconds())));
     fencesByLogId.forEach(
         (logId, fence) -> {

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A record that the coordination store loses or rolls back is reported, and deletes no data. */
@@ -161,6 +162,31 @@ class LostRecordTest {
   @Test
   void checkReportsSegmentOfLiveLogWithoutCopy() {
     long fileId = fillSegment();
+    deleteReplicas(fileId);
+
+    assertCheckReports("fileId=" + fileId + ", which has no intact replica");
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void checkReportsOpenSegmentWithoutCopy() {
+    long logId = getServerLogId();
+    List<FileSummary> openSegments =
+        cluster.await(cluster.fileService.listFiles()).stream()
+            .filter(
+                file ->
+                    file.creatorId() == logId
+                        && file.kind() == FileKind.LOG_SEGMENT
+                        && !file.isSealed())
+            .toList();
+    assertThat(openSegments).isNotEmpty();
+    openSegments.forEach(segment -> deleteReplicas(segment.fileId()));
+
+    // Only the region server's memory still has the rows.
+    assertThat(cluster.check().getViolationsList()).isEmpty();
+  }
+
+  private void deleteReplicas(long fileId) {
     FileRequest request = FileRequest.newBuilder().setFileId(fileId).build();
     cluster
         .fileService
@@ -168,8 +194,6 @@ class LostRecordTest {
         .getServers()
         .forEach(
             server -> cluster.await(server.call(FileMethods.DELETE, request, TestCluster.TIMEOUT)));
-
-    assertCheckReports("fileId=" + fileId + ", which has no intact replica");
   }
 
   private void assertKeepsReplicasWithoutRecord(long fileId) {

@@ -16,6 +16,7 @@ import io.regionstore.simulation.NetworkRule;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The violations that the cluster's check finds outside the metadata. */
@@ -43,6 +44,23 @@ class ClusterCheckTest {
             "has had no serving owner for over 30 s; the owner last failed to open regions with:"
                 + " lost the connection to "
                 + script.findOwner("row").getAddress());
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void reportsUnservedRegionAfterFailover() {
+    script
+        .simulation
+        .getNetwork()
+        .dropMessages(NetworkRule.matchRequests(ClusterMethods.OPEN_REGIONS));
+    script.crashOwner("row");
+    script.simulation.runFor(Duration.ofSeconds(35));
+    assertThat(listViolations()).hasSize(1);
+
+    script.cluster.getActiveMaster().getProcess().kill();
+
+    // The region is still unserved, but the next master starts its 30 s again.
+    assertThat(listViolations()).isEmpty();
   }
 
   @Test

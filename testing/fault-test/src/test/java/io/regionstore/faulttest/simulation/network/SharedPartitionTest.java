@@ -118,7 +118,11 @@ class SharedPartitionTest {
 
     assertThat(script.await(script.admin.checkCluster()).violations())
         .hasSize(regionCount)
-        .allSatisfy(it -> assertThat(it).startsWith("SINGLE_OWNER").contains("has been stalled"));
+        .allSatisfy(
+            it ->
+                assertThat(it)
+                    .startsWith("SINGLE_OWNER")
+                    .contains("has been stalled", "stops its writes"));
     script.simulation.getNetwork().healAll();
     script.simulation.runFor(Duration.ofSeconds(15));
     assertThat(script.await(script.admin.checkCluster()).violations()).isEmpty();
