@@ -110,7 +110,7 @@ final class ClusterReport {
         (double) usage.diskBytes());
     sink.addGauge(
         "days.until.disks.full",
-        "At the rate of the last day. Infinite unless free space is known to fall",
+        "At the rate of the last 1 to 24 hours. Infinite unless free space is known to fall",
         usage.daysUntilFull().orElse(Double.POSITIVE_INFINITY));
   }
 

@@ -14,12 +14,14 @@ import java.util.Optional;
  *
  * @param tableName if empty, the maps show the table with most regions, and the lists all tables
  * @param search a row key in the notation of {@link ByteText}, a region id or a server name
+ * @param keyTableName if not empty, {@code search} is a row key of this table
  */
 record ConsoleQuery(
     String tableName,
     KeyRange range,
     Comparator<Totals> order,
     String search,
+    String keyTableName,
     Duration window,
     int splitPageIndex,
     int slowPageIndex,
@@ -42,6 +44,7 @@ record ConsoleQuery(
                   "expected order=load, size or references, got '%s'".formatted(order));
         },
         parameters.getOrDefault("search", ""),
+        parameters.getOrDefault("keyTable", ""),
         Duration.ofMinutes(parseInteger(parameters, "minutes", 1, maxMinutes).orElse(maxMinutes)),
         parseInteger(parameters, "splitPage", 0, Integer.MAX_VALUE).orElse(0),
         parseInteger(parameters, "slowPage", 0, Integer.MAX_VALUE).orElse(0),

@@ -31,6 +31,7 @@ record ConsoleView(
     HistoryView history,
     List<TableView> tables,
     @Nullable RangeView range,
+    List<RegionView> topRegions,
     Page<RegionView.Match> matches,
     boolean unknownRegionId,
     Page<SplitView> splits,
@@ -116,7 +117,8 @@ record ConsoleView(
     // The active master tells a dropped table from a new one with the same name.
     Map<Long, String> recordedNamesById =
         state.snapshot().isPresent() ? Map.of() : history.collectTableNames();
-    List<RegionView.Match> matches = RegionView.searchRegions(report, snapshot.splits(), query);
+    List<ClusterStatusView.Split> splits = state.history().appendEarlierSplits(snapshot.splits());
+    List<RegionView.Match> matches = RegionView.searchRegions(report, splits, query);
     return new ConsoleView(
         state.masterName(),
         state.snapshot().isEmpty(),
@@ -129,10 +131,12 @@ record ConsoleView(
             history, id -> recordedNamesById.getOrDefault(id, report.getTableName(id)), query),
         tables,
         rows == null ? null : RangeView.create(tableName, rows, history, query),
+        RegionView.listTopRegions(report, query),
         Page.selectPage(matches, query.matchPageIndex(), match -> match),
-        query.search().matches("[0-9]+")
+        query.keyTableName().isEmpty()
+            && query.search().matches("[0-9]+")
             && matches.stream().allMatch(match -> match.kind() == RegionView.MatchKind.ROW_KEY),
-        SplitView.createPage(snapshot.splits(), report::getTableName, query),
+        SplitView.createPage(splits, report::getTableName, query),
         snapshot.garbageCount(),
         snapshot.fileHealth().map(FileHealthView::fromReport).orElse(null));
   }

@@ -3,13 +3,11 @@ package io.regionstore.monitoring;
 import io.regionstore.monitoring.RegionRow.Totals;
 import io.regionstore.monitoring.history.HistorySnapshot;
 import io.regionstore.protocol.KeyRange;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Gatherers;
 
-/** The selected key range of a table: its map, its heat map and its top regions. */
-record RangeView(
-    String table, Totals totals, List<Group> groups, HeatMap heatMap, List<RegionView> regions) {
+/** The selected key range of a table: its map and its heat map. */
+record RangeView(String table, Totals totals, List<Group> groups, HeatMap heatMap) {
   private static final int MAX_BAR_COUNT = 200;
 
   /** Adjacent regions that form one bar of the map, or one band of the heat map. */
@@ -32,12 +30,7 @@ record RangeView(
         tableName,
         Totals.sumRows(rows),
         groupRows(rows, MAX_BAR_COUNT).stream().map(Group::fromRows).toList(),
-        HeatMap.create(groupRows(rows, HeatMap.MAX_BAND_COUNT), history, query.window()),
-        rows.stream()
-            .sorted(Comparator.comparing(RegionRow::totals, query.order().reversed()))
-            .limit(Page.PAGE_SIZE)
-            .map(row -> RegionView.fromRow(tableName, row))
-            .toList());
+        HeatMap.create(groupRows(rows, HeatMap.MAX_BAND_COUNT), history, query.window()));
   }
 
   private static List<List<RegionRow>> groupRows(List<RegionRow> rows, int maxGroupCount) {

@@ -10,11 +10,13 @@ import io.regionstore.protocol.RegionState;
 import io.regionstore.protocol.SplitInTransition;
 import io.regionstore.protocol.SplitStep;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** A region in the console. */
@@ -59,6 +61,9 @@ record RegionView(
       return List.of();
     }
     ByteString key = ByteString.copyFrom(ByteText.parse(text));
+    if (!query.keyTableName().isEmpty()) {
+      return findRowKey(report, query.keyTableName()::equals, key);
+    }
     Set<Long> descendantIds = collectDescendantIds(splits, text);
     List<Match> matches =
         Stream.of(
@@ -82,14 +87,28 @@ record RegionView(
                 findMatches(report, MatchKind.SERVER, (_, row) -> row.serverName().equals(text)))
             .flatMap(stream -> stream)
             .toList();
-    return !matches.isEmpty()
-        ? matches
-        : findMatches(
-                report,
-                MatchKind.ROW_KEY,
-                (table, row) ->
-                    query.includesTable(table) && KeyRange.of(row.record()).contains(key))
-            .toList();
+    return !matches.isEmpty() ? matches : findRowKey(report, query::includesTable, key);
+  }
+
+  /** Returns the first regions in the query's order, among those of its tables and key range. */
+  static List<RegionView> listTopRegions(ClusterReport report, ConsoleQuery query) {
+    return report.getRowsByTableName().entrySet().stream()
+        .filter(table -> query.includesTable(table.getKey()))
+        .flatMap(table -> table.getValue().stream())
+        .filter(row -> KeyRange.of(row.record()).overlaps(query.range()))
+        .sorted(Comparator.comparing(RegionRow::totals, query.order().reversed()))
+        .limit(Page.PAGE_SIZE)
+        .map(row -> fromRow(report.getTableName(row.record().getTableId()), row))
+        .toList();
+  }
+
+  private static List<Match> findRowKey(
+      ClusterReport report, Predicate<String> includesTable, ByteString key) {
+    return findMatches(
+            report,
+            MatchKind.ROW_KEY,
+            (table, row) -> includesTable.test(table) && KeyRange.of(row.record()).contains(key))
+        .toList();
   }
 
   private static Set<Long> collectDescendantIds(

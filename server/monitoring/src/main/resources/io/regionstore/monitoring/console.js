@@ -2,7 +2,7 @@
 
 import { renderCharts } from "./charts.js";
 import { createElement, createLink, createText, getElement, updateChildren, updateUnlessSelected } from "./dom.js";
-import { formatBytes, formatCount, formatEnum, formatLink, formatSeconds, formatTableLink, getQuery } from "./format.js";
+import { formatBytes, formatCount, formatEnum, formatLink, formatSearchLink, formatSeconds, formatTableLink, getQuery } from "./format.js";
 import { renderLists, renderTabs } from "./lists.js";
 import { renderMaps } from "./maps.js";
 
@@ -37,11 +37,11 @@ function describeRedundancy(health) {
 }
 
 function describeForecast(health) {
-  if (!health?.hasForecast) return ["?", "not measured yet"];
+  if (!health?.hasForecast) return ["?", "unknown in a master's first hour"];
   if (typeof health.daysUntilFull !== "number") return ["–", "free space is not falling"];
   const days = health.daysUntilFull;
   return [`${days < 10 ? days.toFixed(1) : formatCount(Math.floor(days))} days`,
-    createText(days < MIN_DAYS_UNTIL_FULL ? "warning" : "muted", "at the last day's rate")];
+    createText(days < MIN_DAYS_UNTIL_FULL ? "warning" : "muted", "at the rate of the last 1 to 24 hours")];
 }
 
 function renderSummary({ totals, processes, fileHealth, garbageCount }) {
@@ -58,9 +58,10 @@ function renderSummary({ totals, processes, fileHealth, garbageCount }) {
     ["On disk", fileHealth ? formatBytes(fileHealth.diskBytes) : "?", describeRedundancy(fileHealth)],
     ["Disks full in", ...describeForecast(fileHealth)],
   ];
+  const scope = getQuery().get("table") ? " (cluster)" : "";
   updateUnlessSelected("summary", ...cards.map(([title, value, detail]) =>
     createElement("div", {},
-      createElement("dt", {}, title),
+      createElement("dt", {}, title + scope),
       createElement("dd", { class: "value" }, value),
       createElement("dd", { class: "muted" }, detail))));
 }
@@ -164,7 +165,7 @@ function listOtherMasters() {
 const searchInput = getElement("search-text");
 searchInput.value = getQuery().get("search") ?? "";
 searchInput.addEventListener("keydown", ({ key }) => {
-  if (key === "Enter") location.hash = formatLink({ search: searchInput.value, matchPage: "" });
+  if (key === "Enter") location.hash = formatSearchLink(searchInput.value);
 });
 getElement("table").addEventListener("change", ({ target }) => { location.hash = formatTableLink(target.value); });
 getElement("pause").addEventListener("click", ({ target }) => {

@@ -10,6 +10,8 @@ export const getQuery = () => new URLSearchParams(location.hash.slice(1));
 export const formatLink = (changes) => "#" + new URLSearchParams(
   Object.entries({ ...Object.fromEntries(getQuery()), ...changes }).filter(([, value]) => value));
 export const formatTableLink = (table) => formatLink({ table, start: "", end: "", splitPage: "", slowPage: "" });
+/** With `keyTable`, `search` is a row key of that table, whatever else it matches. */
+export const formatSearchLink = (search, keyTable = "") => formatLink({ search, keyTable, matchPage: "" });
 export const formatRangeLink = (table, { start, end }) => formatLink({ table, start: start.hex, end: end.hex });
 
 export const formatCount = (count) => Math.round(count).toLocaleString("en-US");

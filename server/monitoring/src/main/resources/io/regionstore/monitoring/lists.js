@@ -3,7 +3,7 @@
 import { createElement, createKey, createLink, createText, getElement, updateChildren, updateUnlessSelected } from "./dom.js";
 import {
   abbreviateKeys, formatBytes, formatCount, formatEnd, formatEnum, formatLink, formatMillis, formatRangeLink,
-  formatSeconds, formatStart, formatTableLink, formatTime, getQuery,
+  formatSearchLink, formatSeconds, formatStart, formatTableLink, formatTime, getQuery,
 } from "./format.js";
 
 const PAGE_SIZE = 10;
@@ -17,8 +17,6 @@ function createBadge(state) {
   return createText(`badge ${severity}`, formatEnum(state));
 }
 
-const createSearchLink = (search, content = search) => createLink(formatLink({ search, matchPage: "" }), content);
-
 const defineColumn = (title, getCell, className) => ({ title, getCell, className });
 const defineNumberColumn = (title, getCell) => defineColumn(title, getCell, "number");
 const defineTotalsColumn = (title, field, format) =>
@@ -26,7 +24,7 @@ const defineTotalsColumn = (title, field, format) =>
 const defineKeyColumn = (title, field, format = (key) => key.text) => ({
   ...defineColumn(title, (row, abbreviations) => {
     const key = createKey(format(row[field]), abbreviations);
-    return row[field].text ? createSearchLink(row[field].text, key) : key;
+    return row[field].text ? createLink(formatSearchLink(row[field].text, row.table), key) : key;
   }),
   getKeyText: (row) => format(row[field]),
 });
@@ -48,7 +46,7 @@ const TABLE_COLUMNS = [
 const ifReachable = (format) => ({ fileServer }) =>
   (fileServer && fileServer.state !== "UNREACHABLE" ? format(fileServer) : "");
 const PROCESS_COLUMNS = [
-  defineColumn("Name", (process) => (process.totals ? createSearchLink(process.name) : process.name)),
+  defineColumn("Name", (process) => (process.totals ? createLink(formatSearchLink(process.name), process.name) : process.name)),
   defineColumn("Role", (process) => process.role),
   defineColumn("State", describeProcessState, "wrapped"),
   defineColumn("Address", (process) => process.address),
@@ -59,6 +57,7 @@ const PROCESS_COLUMNS = [
   defineNumberColumn("Free space", ifReachable((server) => formatBytes(server.freeBytes))),
 ];
 const REGION_COLUMNS = [
+  TABLE_COLUMN,
   defineColumn("Id", (region) => createLink(formatRangeLink(region.table, region), createText("key", region.id))),
   defineKeyColumn("Start key", "start", formatStart),
   defineKeyColumn("End key", "end", formatEnd),
@@ -69,7 +68,7 @@ const REGION_COLUMNS = [
   defineTotalsColumn("References", "referenceCount", formatCount),
   DEBT_COLUMN,
 ];
-const MATCH_COLUMNS = [defineColumn("Match", (match) => formatEnum(match.kind)), TABLE_COLUMN, ...REGION_COLUMNS];
+const MATCH_COLUMNS = [defineColumn("Match", (match) => formatEnum(match.kind)), ...REGION_COLUMNS];
 const SPLIT_COLUMNS = [
   defineColumn("Step", (split) => createBadge(split.step)),
   TABLE_COLUMN,
@@ -187,10 +186,10 @@ function renderProcesses(processes) {
     (process) => process.name, "No process is known.");
 }
 
-export function renderLists({ processes, tables, range, matches, unknownRegionId, splits, history }) {
+export function renderLists({ processes, tables, topRegions, matches, unknownRegionId, splits, history }) {
   const search = getQuery().get("search");
   getElement("search-results").hidden = !search;
-  getElement("close-search").href = formatLink({ search: "", matchPage: "" });
+  getElement("close-search").href = formatSearchLink("");
   renderProcesses(processes);
   getElement("unknown-region-id").hidden = !unknownRegionId;
   renderTable("matches", MATCH_COLUMNS,
@@ -207,7 +206,7 @@ export function renderLists({ processes, tables, range, matches, unknownRegionId
     (table) => table.name, "No tables. Create one with: regionstore table create");
   renderTable("splits", SPLIT_COLUMNS, { ...splits, parameter: "splitPage" },
     (split) => split.lineage.at(-1), getQuery().get("table")
-      ? "No region has split in this table, among the splits that this master has recorded."
-      : "No region has split since this master took over.");
-  renderTable("regions", REGION_COLUMNS, { items: range?.regions ?? [] }, (region) => region.id, "No regions.");
+      ? "No region has split in this table, among the splits that are recorded."
+      : "No region has split since this master took over, or in the recorded hour.");
+  renderTable("regions", REGION_COLUMNS, { items: topRegions }, (region) => region.id, "No regions.");
 }

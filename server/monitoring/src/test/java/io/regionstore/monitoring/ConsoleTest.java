@@ -188,6 +188,36 @@ class ConsoleTest {
   }
 
   @Test
+  void followsKeyThatEqualsRegionId() throws IOException {
+    source.snapshot =
+        Snapshots.createSnapshot(
+            5, 1, "0", List.of(Snapshots.createSplit(100, "2", SplitStep.COMMITTED)));
+    openConsole(serveConsole(source));
+    waitForText("#splits", "committed");
+
+    browser.findElement(By.cssSelector("#splits a")).click();
+
+    waitForText("#matches", "row key", "0000004", "(end)");
+    assertThat(countElements("#matches tbody tr")).isOne();
+  }
+
+  @Test
+  void labelsFiguresOfWholeClusterBesideSelectedTable() throws IOException {
+    browser.get("http://" + serveConsole(source) + "/#table=readings");
+
+    waitForText("main", "Rows a second (cluster)", "Requests to all tables");
+  }
+
+  @Test
+  void ranksTopRegionsOfAllTables() throws IOException {
+    source.snapshot =
+        Snapshots.addBusyTable(Snapshots.createSnapshot(20, 1, "van-", List.of()), "small");
+    openConsole(serveConsole(source));
+
+    waitForText("#regions tbody tr", "small", "5,000");
+  }
+
+  @Test
   void pagesThroughAllRegionsOfAServer() throws IOException {
     source.snapshot = Snapshots.createSnapshot(719, 1, "van-", List.of());
     browser.get("http://" + serveConsole(source) + "/#search=server-0&matchPage=71");

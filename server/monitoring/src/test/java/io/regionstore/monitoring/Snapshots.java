@@ -101,6 +101,37 @@ final class Snapshots {
         List.of());
   }
 
+  /** Adds a table with one region of 5,000 rows a second to the first server. */
+  static ClusterStatusView addBusyTable(ClusterStatusView snapshot, String tableName) {
+    long regionId = 1_000_000;
+    RegionReport report =
+        RegionReport.newBuilder().setRegionId(regionId).setState(RegionState.ONLINE).build();
+    snapshot
+        .servers()
+        .getFirst()
+        .regionsByServerId()
+        .get(0L)
+        .put(regionId, new RegionLoad(report, 0, 5_000));
+    var tables = new ArrayList<>(snapshot.tables());
+    tables.add(
+        new ClusterStatusView.Table(
+            TableSchema.newBuilder().setTableId(TABLE_ID + 1).setName(tableName).build(),
+            List.of(
+                RegionRecord.newBuilder().setTableId(TABLE_ID + 1).setRegionId(regionId).build())));
+    return new ClusterStatusView(
+        snapshot.term(),
+        tables,
+        snapshot.servers(),
+        snapshot.splits(),
+        Duration.ZERO,
+        0,
+        List.of(),
+        snapshot.fileHealth(),
+        GrowthRestriction.NO_RESTRICTION,
+        List.of(),
+        List.of());
+  }
+
   /** Returns a split with a stall of 12.5 ms, whose daughters are numbered as in a binary heap. */
   static ClusterStatusView.Split createSplit(long parentId, String key, SplitStep step) {
     SplitInTransition.Builder plan =

@@ -114,7 +114,11 @@ final class HostEndpoints {
     serveOnHost(
         method,
         (host, call) ->
-            trafficGate.admitCall(accounting, call, admitted -> handler.apply(host, admitted)));
+            trafficGate.admitCall(
+                accounting,
+                call,
+                admitted -> handler.apply(host, admitted),
+                () -> host.recordLimitedCall(accounting.isWrite())));
   }
 
   private <Q, R> void serveOnHost(

@@ -430,6 +430,11 @@ public final class RegionHost {
     return host.engine().getUnflushedBytes();
   }
 
+  /** Counts a call that a rate limit has rejected, wholly or in part, before this host. */
+  public void recordLimitedCall(boolean isWrite) {
+    host.statistics().recordLimitedCall(isWrite);
+  }
+
   /** Returns the statistics of the requests since the previous call. */
   public RequestReport takeRequestReport() {
     return host.statistics().takeReport();

@@ -11,7 +11,10 @@ import java.util.OptionalDouble;
  */
 final class DiskForecast {
   private static final Duration SAMPLE_INTERVAL = Duration.ofMinutes(30);
-  private static final Duration MIN_PERIOD = Duration.ofMinutes(1);
+
+  /** In a shorter period, one import or compaction determines the rate. */
+  private static final Duration MIN_PERIOD = Duration.ofHours(1);
+
   private static final Duration MAX_PERIOD = Duration.ofDays(1);
 
   private record Sample(long timeNanos, Map<String, Long> freeBytesByName) {}
@@ -19,7 +22,7 @@ final class DiskForecast {
   private final Deque<Sample> samples = new ArrayDeque<>();
   private OptionalDouble daysUntilFull = OptionalDouble.empty();
 
-  /** Returns infinity if free space does not fall, and nothing during the first minute. */
+  /** Returns infinity if free space does not fall, and nothing during the first hour. */
   OptionalDouble getDaysUntilFull() {
     return daysUntilFull;
   }

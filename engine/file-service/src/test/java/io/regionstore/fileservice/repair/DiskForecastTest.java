@@ -19,6 +19,13 @@ class DiskForecastTest {
   }
 
   @Test
+  void predictsNothingFromMinutesOfSamples() {
+    addSample(0, Map.of("a", 1000L));
+    forecast.addSample(Duration.ofMinutes(59).toNanos(), Map.of("a", 900L));
+    assertThat(forecast.getDaysUntilFull()).isEmpty();
+  }
+
+  @Test
   void ignoresAddedAndRemovedServersInRate() {
     addSample(0, Map.of("a", 1100L, "removed", 5000L));
     addSample(12, Map.of("a", 1000L, "added", 3000L));

@@ -1,6 +1,8 @@
 package io.regionstore.master.status;
 
 import io.regionstore.protocol.RequestReport;
+import io.regionstore.protocol.SplitReport;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -12,5 +14,5 @@ public record ServerActivity(
     long term,
     String serverName,
     RequestReport requests,
-    int finishedSplitCount,
+    List<SplitReport> finishedSplits,
     Map<Long, String> tableNamesById) {}

@@ -160,12 +160,13 @@ public final class StatusCollector {
   }
 
   private void recordReport(ServerSession server) {
-    int knownSplitCount = finishedSplits.size();
+    var newSplits = new ArrayList<SplitReport>();
     for (SplitReport report : server.splits) {
-      if (isFinished(report)) {
-        finishedSplits.putIfAbsent(
-            new SplitId(server.getId(), report.getNumber()),
-            new FinishedSplit(server.record.getName(), report, term.getNowNanos()));
+      var splitId = new SplitId(server.getId(), report.getNumber());
+      if (isFinished(report) && !finishedSplits.containsKey(splitId)) {
+        finishedSplits.put(
+            splitId, new FinishedSplit(server.record.getName(), report, term.getNowNanos()));
+        newSplits.add(report);
       }
     }
     activityListener.accept(
@@ -173,7 +174,7 @@ public final class StatusCollector {
             term.getNumber(),
             server.record.getName(),
             server.requests,
-            finishedSplits.size() - knownSplitCount,
+            newSplits,
             collectTableNames(server.requests)));
     while (finishedSplits.size() > MAX_FINISHED_SPLIT_COUNT) {
       finishedSplits.pollFirstEntry();

@@ -32,7 +32,7 @@ public final class ClusterHistory {
 
   public void recordActivity(ServerActivity activity) {
     long nowMillis = advanceTime();
-    getBuilder(nowMillis).addDetails(activity);
+    getBuilder(nowMillis).addDetails(activity, nowMillis);
     long durationMillis = activity.requests().getDurationMillis();
     if (durationMillis > INTERVAL_MILLIS) {
       // The report spans an outage, and does not say in which interval its requests ended.

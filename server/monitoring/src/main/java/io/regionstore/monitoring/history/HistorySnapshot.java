@@ -1,12 +1,20 @@
 package io.regionstore.monitoring.history;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.regionstore.master.status.ClusterStatusView.Split;
 import io.regionstore.protocol.ClusterEvent;
+import io.regionstore.protocol.FinishedSplit;
 import io.regionstore.protocol.HistoryInterval;
+import io.regionstore.protocol.SplitInTransition;
+import io.regionstore.protocol.SplitReport;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * An immutable copy of a {@link ClusterHistory}.
@@ -48,6 +56,29 @@ public record HistorySnapshot(
                   earlierMillisByDescription.put(event.getDescription(), event.getTimeMillis()));
     }
     return events;
+  }
+
+  /** Returns {@code termSplits}, and then the recorded splits that it lacks, newest first. */
+  public List<Split> appendEarlierSplits(List<Split> termSplits) {
+    var splitsByPlan = new LinkedHashMap<SplitInTransition, Split>();
+    for (HistoryInterval interval : intervals) {
+      interval.getSplitsList().stream()
+          .map(this::decodeSplit)
+          .forEach(split -> splitsByPlan.putIfAbsent(split.report().getSplit(), split));
+    }
+    termSplits.forEach(split -> splitsByPlan.remove(split.report().getSplit()));
+    return Stream.concat(termSplits.stream(), splitsByPlan.reversed().values().stream()).toList();
+  }
+
+  private Split decodeSplit(FinishedSplit split) {
+    try {
+      return new Split(
+          split.getServerName(),
+          SplitReport.parseFrom(split.getReport()),
+          Duration.ofMillis(Math.max(0, nowMillis - split.getTimeMillis())));
+    } catch (InvalidProtocolBufferException malformedReport) {
+      throw new UncheckedIOException(malformedReport);
+    }
   }
 
   /** Returns the names of the tables that have hot keys or slow requests, by table id. */

@@ -2,14 +2,17 @@ package io.regionstore.monitoring.history;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.regionstore.master.status.ServerActivity;
 import io.regionstore.protocol.ClusterEvent;
+import io.regionstore.protocol.FinishedSplit;
 import io.regionstore.protocol.HistoryInterval;
 import io.regionstore.protocol.HotKey;
 import io.regionstore.protocol.RequestReport;
 import io.regionstore.protocol.RequestTotals;
 import io.regionstore.protocol.SampledKey;
 import io.regionstore.protocol.SlowRequest;
+import io.regionstore.protocol.SplitReport;
 import io.regionstore.region.core.HotKeyCounter;
 import io.regionstore.region.core.KeySample;
 import io.regionstore.region.core.SlowestRequests;
@@ -27,6 +30,20 @@ final class IntervalBuilder {
   private static final int MAX_SAMPLE_BYTES = 64 << 10;
   private static final int MAX_HOT_KEY_COUNT = 10;
   private static final int MAX_EVENT_COUNT = 20;
+  private static final int MAX_SPLIT_BYTES = 16 << 10;
+
+  /** The first distinct splits that fit into {@link #MAX_SPLIT_BYTES}. */
+  private static final class SplitList {
+    final Map<ByteString, FinishedSplit> splitsByReport = new LinkedHashMap<>();
+    private int sizeBytes;
+
+    void addSplit(FinishedSplit split) {
+      if (sizeBytes < MAX_SPLIT_BYTES
+          && splitsByReport.putIfAbsent(split.getReport(), split) == null) {
+        sizeBytes += split.getSerializedSize();
+      }
+    }
+  }
 
   private final long startMillis;
   private final RequestTotals.Builder reads = RequestTotals.newBuilder();
@@ -35,6 +52,7 @@ final class IntervalBuilder {
   private final HotKeyCounter hotKeys = new HotKeyCounter();
   private final SlowestRequests slowRequests = new SlowestRequests();
   private final List<ClusterEvent> events = new ArrayList<>();
+  private final SplitList splits = new SplitList();
   private final Map<Long, String> tableNamesById = new HashMap<>();
   private int omittedEventCount;
   private int splitCount;
@@ -68,9 +86,17 @@ final class IntervalBuilder {
   }
 
   /** Adds what cannot be divided among intervals. */
-  void addDetails(ServerActivity activity) {
+  void addDetails(ServerActivity activity, long nowMillis) {
     RequestReport report = activity.requests();
-    splitCount += activity.finishedSplitCount();
+    splitCount += activity.finishedSplits().size();
+    for (SplitReport split : activity.finishedSplits()) {
+      splits.addSplit(
+          FinishedSplit.newBuilder()
+              .setTimeMillis(nowMillis)
+              .setServerName(activity.serverName())
+              .setReport(split.toByteString())
+              .build());
+    }
     tableNamesById.putAll(activity.tableNamesById());
     report.getHotKeysList().forEach(hotKeys::addKey);
     for (SlowRequest request : report.getSlowRequestsList()) {
@@ -94,6 +120,7 @@ final class IntervalBuilder {
             .setReads(reads)
             .setWrites(writes)
             .setSplitCount(splitCount)
+            .addAllSplits(splits.splitsByReport.values())
             .addAllSampledKeys(sample.listKeys())
             .addAllHotKeys(hotKeys.listHottestKeys(MAX_HOT_KEY_COUNT, 1))
             .addAllSlowRequests(slowRequests.listRequests())
@@ -107,15 +134,17 @@ final class IntervalBuilder {
 
   /**
    * Combines two masters' versions of one interval: the counts of the one that spans more time, and
-   * the events and slow requests of both. A repeated merge changes nothing.
+   * the events, splits and slow requests of both. A repeated merge changes nothing.
    */
   static HistoryInterval mergeIntervals(HistoryInterval first, HistoryInterval second) {
     boolean isFirstLonger = first.getReportedMillis() > second.getReportedMillis();
     HistoryInterval longer = isFirstLonger ? first : second;
     var requests = new SlowestRequests();
+    var splits = new SplitList();
     var eventsByDescription = new LinkedHashMap<String, ClusterEvent>();
     for (HistoryInterval version : List.of(isFirstLonger ? second : first, longer)) {
       version.getSlowRequestsList().forEach(requests::addRequest);
+      version.getSplitsList().forEach(splits::addSplit);
       version
           .getEventsList()
           .forEach(event -> eventsByDescription.put(event.getDescription(), event));
@@ -126,6 +155,8 @@ final class IntervalBuilder {
         longer.toBuilder()
             .clearSlowRequests()
             .addAllSlowRequests(requests.listRequests())
+            .clearSplits()
+            .addAllSplits(splits.splitsByReport.values())
             .clearEvents()
             .addAllEvents(
                 eventsByDescription.values().stream().limit(MAX_EVENT_COUNT + 1).toList());

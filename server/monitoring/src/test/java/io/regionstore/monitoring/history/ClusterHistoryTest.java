@@ -194,6 +194,6 @@ class ClusterHistoryTest {
   }
 
   private void recordReport(String serverName, RequestReport.Builder report) {
-    history.recordActivity(new ServerActivity(1, serverName, report.build(), 0, Map.of()));
+    history.recordActivity(new ServerActivity(1, serverName, report.build(), List.of(), Map.of()));
   }
 }

@@ -62,6 +62,23 @@ class RateLimitTest extends NodeClusterFixture {
   }
 
   @Test
+  void countsLimitedCallsAmongRejectionsOfConsole() {
+    changeLimit(createLimit("limited").setRequestsPerSecond(50));
+    startWorkers(index -> table.mutate(createRow("a" + index)));
+    runForSeconds(30);
+
+    assertThat(
+            historiesByName
+                .get("master-1")
+                .takeSnapshot()
+                .listMeasuredIntervals()
+                .getLast()
+                .getWrites()
+                .getRejectionCount())
+        .isGreaterThan(10);
+  }
+
+  @Test
   void keepsLimitWithoutMasterAndAppliesChanges() {
     changeLimit(createLimit("limited").setRequestsPerSecond(100));
     startWorkers(index -> table.mutate(createRow((index % 2 == 0 ? "a" : "z") + index)));

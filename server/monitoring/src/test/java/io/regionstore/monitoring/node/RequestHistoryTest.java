@@ -16,6 +16,7 @@ import io.regionstore.protocol.SlowRequest;
 import io.regionstore.region.core.HotKeyCounter;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -75,6 +76,43 @@ class RequestHistoryTest extends NodeClusterFixture {
     HotKey hottest = counter.listHottestKeys(1, 1).getFirst();
     assertThat(hottest.getKey().toStringUtf8()).isEqualTo("row-42");
     assertThat(hottest.getReadCount()).isCloseTo(20_000, withinPercentage(20));
+  }
+
+  @Test
+  void countsHotKeyWhileQueriesRequestFrequentReports() {
+    for (int batchIndex = 0; batchIndex < 400; batchIndex++) {
+      await(
+          table.mutateBatch(
+              Collections.nCopies(25, RowMutation.create("hot").setCell("f", "q", "value"))));
+      await(admin.listRegions("t"));
+    }
+    runForSeconds(15);
+
+    assertThat(
+            listIntervals(getActiveMasterName()).stream()
+                .flatMap(interval -> interval.getHotKeysList().stream())
+                .filter(key -> key.getKey().toStringUtf8().equals("hot"))
+                .mapToLong(HotKey::getWriteCount)
+                .sum())
+        .isCloseTo(10_000, withinPercentage(20));
+  }
+
+  @Test
+  void keepsSplitsAcrossFailover() {
+    await(admin.splitRegion("t", "row-2".getBytes(UTF_8)));
+    runForSeconds(60);
+    killNode(getActiveMasterName());
+    runForSeconds(20);
+
+    String masterName = getActiveMasterName();
+    var termSplits = await(mastersByName.get(masterName).takeSnapshot()).orElseThrow().splits();
+    assertThat(historiesByName.get(masterName).takeSnapshot().appendEarlierSplits(termSplits))
+        .singleElement()
+        .satisfies(
+            split -> {
+              assertThat(split.report().getSplit().getSplitKey().toStringUtf8()).isEqualTo("row-2");
+              assertThat(split.age()).isGreaterThan(Duration.ofSeconds(70));
+            });
   }
 
   @Test

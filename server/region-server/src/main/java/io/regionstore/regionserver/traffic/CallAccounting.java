@@ -42,7 +42,7 @@ public abstract class CallAccounting<Q, R> {
     this.isWrite = isWrite;
   }
 
-  final boolean isWrite() {
+  public final boolean isWrite() {
     return isWrite;
   }
 

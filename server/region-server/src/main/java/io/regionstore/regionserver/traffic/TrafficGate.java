@@ -46,9 +46,15 @@ public final class TrafficGate {
     this.tableNameFinder = tableNameFinder;
   }
 
-  /** Passes as many requests of {@code call} to {@code handler} as the limits allow. */
+  /**
+   * Passes as many requests of {@code call} to {@code handler} as the limits allow, and runs {@code
+   * rejectionListener} if they allow not all.
+   */
   public <Q, R> CompletableFuture<R> admitCall(
-      CallAccounting<Q, R> accounting, Q call, Function<Q, CompletableFuture<R>> handler) {
+      CallAccounting<Q, R> accounting,
+      Q call,
+      Function<Q, CompletableFuture<R>> handler,
+      Runnable rejectionListener) {
     long tableId = accounting.getTableId(call);
     String tableName = tableNameFinder.apply(tableId);
     if (tableName == null) {
@@ -65,6 +71,7 @@ public final class TrafficGate {
     Allowance bytes = findAllowance(limits, LimitBuckets::bytes, callKind, startNanos);
     if (requests.balance() <= 0 || (bytes.balance() <= 0 && callKind != CallKind.LOAD)) {
       counters.limitedCallCount++;
+      rejectionListener.run();
       return completedFuture(
           accounting.rejectCall(call, (requests.balance() <= 0 ? requests : bytes).rejection()));
     }
@@ -89,6 +96,7 @@ public final class TrafficGate {
                 return response;
               }
               counters.limitedCallCount++;
+              rejectionListener.run();
               Allowance exceeded = prefix.requestCount() >= requests.balance() ? requests : bytes;
               return accounting.rejectExcess(response, prefix, exceeded.rejection());
             });

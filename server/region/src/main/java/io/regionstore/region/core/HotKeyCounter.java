@@ -41,6 +41,13 @@ public final class HotKeyCounter {
     addCounts(key.getTableId(), key.getKey(), key.getReadCount(), key.getWriteCount());
   }
 
+  /** As {@link #listHottestKeys}, and removes the counts that it returns. */
+  List<HotKey> takeHottestKeys(int maxKeyCount, long minTotal) {
+    List<HotKey> keys = listHottestKeys(maxKeyCount, minTotal);
+    keys.forEach(key -> countsByKey.remove(new TableKey(key.getTableId(), key.getKey())));
+    return keys;
+  }
+
   /** Returns the keys with at least {@code minTotal} operations, hottest first. */
   public List<HotKey> listHottestKeys(int maxKeyCount, long minTotal) {
     return countsByKey.entrySet().stream()

@@ -60,7 +60,6 @@ public final class RequestStatistics {
     final Counters reads = new Counters();
     final Counters writes = new Counters();
     final KeySample sample = new KeySample(MAX_SAMPLE_BYTES, random);
-    final HotKeyCounter hotKeys = new HotKeyCounter();
     final SlowestRequests slowRequests = new SlowestRequests();
     long executionNanos;
   }
@@ -72,6 +71,11 @@ public final class RequestStatistics {
 
   private final ScanTracker scans = new ScanTracker();
   private final RejectionCounter rejections = new RejectionCounter();
+
+  /**
+   * The counts that no report has had yet. Reports can be too frequent for any key to stand out.
+   */
+  private final HotKeyCounter hotKeys = new HotKeyCounter();
 
   /** Null while the host is idle. */
   private @Nullable Interval interval;
@@ -174,6 +178,10 @@ public final class RequestStatistics {
     }
   }
 
+  public void recordLimitedCall(boolean isWrite) {
+    (isWrite ? getInterval().writes : getInterval().reads).rejectionCount++;
+  }
+
   public void reportMetrics(MetricSink sink) {
     rejections.reportMetrics(sink);
   }
@@ -203,13 +211,13 @@ public final class RequestStatistics {
           .setWrites(interval.writes.toTotals())
           .setExecutionNanos(interval.executionNanos)
           .addAllSampledKeys(interval.sample.listKeys())
-          .addAllHotKeys(
-              interval.hotKeys.listHottestKeys(
-                  MAX_HOT_KEY_COUNT, MIN_HOT_KEY_SAMPLE_COUNT * ROWS_PER_SAMPLE))
           .addAllSlowRequests(interval.slowRequests.listRequests());
       interval = null;
     }
-    return report.build();
+    return report
+        .addAllHotKeys(
+            hotKeys.takeHottestKeys(MAX_HOT_KEY_COUNT, MIN_HOT_KEY_SAMPLE_COUNT * ROWS_PER_SAMPLE))
+        .build();
   }
 
   private boolean isReportedAsSlow(long durationNanos) {
@@ -233,7 +241,7 @@ public final class RequestStatistics {
   private void sampleRow(long tableId, ByteString key, int readCount, int writeCount) {
     if (key.size() <= Limits.MAX_KEY_BYTES) {
       sampleKey(tableId, key, readCount + writeCount);
-      getInterval().hotKeys.addCounts(tableId, key, readCount, writeCount);
+      hotKeys.addCounts(tableId, key, readCount, writeCount);
     }
   }
 
