@@ -10,3 +10,4 @@ A check before the request was rejected, because the call that tells a master's 
 **Cost.** None beyond a comparison.
 
 **Test.** `AdminTest.failsIfOldMasterIgnoresChangeRetention` failed while the check of an alteration was missing.
+Against real servers of 0.3.0, both commands now exit with 1, and other alterations succeed.

@@ -11,3 +11,4 @@ Reading the list before a change would have fixed only the writer.
 **Cost.** One optional field, which is not stored. A process with the list of three needs all three original members until it has learned the others. The responses of 0.4.0 count as before.
 
 **Test.** `AccessControlTest.twoOfThreeKnownCoordinatorsAreNoMajorityAfterGrowth` failed without the fix.
+On real processes, a standby master was paused through a growth, and two original coordinators through a `revoke`. With only those three running, 0.4.0 passed the revoked client's `declare-lost` to its handler, and the fix did not.
