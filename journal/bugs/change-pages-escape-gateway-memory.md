@@ -9,4 +9,5 @@ The call keeps those bytes for that page, since otherwise a faster region's page
 
 **Cost.** Under memory pressure a page is read twice. Not measured.
 
-**Tests.** `ChangePageMemoryTest`, and `completesConcurrentCatchUpsOfLargePages` and `survivesStalledCallsWithLateLargePages` of `ChangeStreamCallTest`.
+**Tests.** `ChangePageMemoryTest` and `ChangeStreamCallTest.completesConcurrentCatchUpsOfLargePages`. The tester's 100 stalled calls ended a gateway of 0.4.0, and not the fixed one.
+Three attempts at the same case in the tests' cluster of one region server passed without the fix too, so none was kept.

@@ -4,14 +4,12 @@ import static io.regionstore.gatewaytest.ConcurrentCalls.runConcurrently;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.ReadChangeStreamRequest;
 import com.google.bigtable.v2.ReadChangeStreamResponse;
 import com.google.bigtable.v2.ReadChangeStreamResponse.DataChange;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.grpc.Context;
-import io.grpc.ManagedChannel;
 import io.regionstore.client.ChangeToken;
 import io.regionstore.client.Retention;
 import io.regionstore.client.RowMutation;
@@ -23,7 +21,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -91,29 +88,6 @@ class ChangeStreamCallTest {
 
     assertThat(runConcurrently(200, () -> readKeys(createRequest("backlog"), keys.size())))
         .containsOnly(keys);
-  }
-
-  @Test
-  void survivesStalledCallsWithLateLargePages() {
-    Table table = createTable("stalled", List.of("m"));
-    IntStream.range(0, 100).forEach(index -> table.put("a" + index, "f", "q", "v".repeat(2_000)));
-    table.put("x", "f", "q", "v".repeat(16_000 << 10));
-    ManagedChannel channel = GATEWAY.openChannel(1 << 10);
-    try {
-      List<Iterator<ReadChangeStreamResponse>> stalledCalls =
-          Stream.generate(
-                  () ->
-                      BigtableGrpc.newBlockingStub(channel)
-                          .readChangeStream(createRequest("stalled").build()))
-              .limit(100)
-              .toList();
-
-      // Each call has received its small page, and has requested its large one.
-      assertThat(stalledCalls.subList(0, 20)).allMatch(Iterator::hasNext);
-    } finally {
-      channel.shutdownNow();
-    }
-    assertThat(readKeys(createRequest("stalled"), 101)).contains("x");
   }
 
   @Test
