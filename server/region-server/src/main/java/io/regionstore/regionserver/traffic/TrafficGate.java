@@ -85,6 +85,7 @@ public final class TrafficGate {
     Rejection rejection = takeInitialTokens(limits, kind, prefix, startNanos);
     if (rejection != null) {
       counters.limitedCallCount++;
+      rejectionListener.run();
       return completedFuture(accounting.rejectCall(call, rejection));
     }
     return handler
