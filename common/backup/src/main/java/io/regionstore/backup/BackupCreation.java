@@ -141,6 +141,7 @@ final class BackupCreation extends BackupJob {
             unused -> io.runQuery(() -> CopyInventory.listCopies(storage, sourcesById.keySet())))
         .thenCompose(
             inventory -> {
+              state.reportFileCount(Math.max(sourcesById.size(), protectedFileIds.size()));
               startProgress(sizeBytes);
               return runInParallel(sourcesById.values(), source -> storeFile(source, inventory));
             })

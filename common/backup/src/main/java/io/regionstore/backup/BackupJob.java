@@ -150,7 +150,10 @@ public abstract class BackupJob implements TaskObserver {
   final CompletableFuture<Void> useLock(
       Function<BackupStorage.Lock, CompletableFuture<Void>> action) {
     return io.useResource(
-        () -> storage.acquireLock(spec.getJobId()),
+        () ->
+            spec.getKind() == BackupJobSpec.Kind.PRUNE
+                ? storage.acquireLockForDeletion(BackupStorage.WRITER_LOCK_KEY, spec.getJobId())
+                : storage.acquireLock(spec.getJobId()),
         lock ->
             renewLeaseDuring(
                 lock,
@@ -228,6 +231,33 @@ public abstract class BackupJob implements TaskObserver {
         .thenRun(() -> recordVerification(file))
         .exceptionallyCompose(
             failure -> isCancelled() ? failedFuture(failure) : discardCopy(copy, failure));
+  }
+
+  /**
+   * Runs {@code action} on the copies of {@code ids}. A backup may replace one meanwhile, so a
+   * defect is retryable if another copy has appeared.
+   */
+  final CompletableFuture<Void> useCopies(
+      Set<StoreFileId> ids, Function<CopyInventory, CompletableFuture<Void>> action) {
+    return io.runQuery(() -> CopyInventory.listCopies(storage, ids))
+        .thenCompose(
+            inventory ->
+                Futures.invoke(() -> action.apply(inventory))
+                    .exceptionallyCompose(failure -> checkForNewCopies(ids, inventory, failure)));
+  }
+
+  private CompletableFuture<Void> checkForNewCopies(
+      Set<StoreFileId> ids, CopyInventory inventory, Throwable failure) {
+    if (StoreException.getCode(failure) != ErrorCode.CORRUPTED) {
+      return failedFuture(failure);
+    }
+    return io.runQuery(() -> CopyInventory.listCopies(storage, ids).hasCopyBeyond(inventory))
+        .thenCompose(
+            hasNewCopy ->
+                hasNewCopy
+                    ? Futures.fail(
+                        ErrorCode.UNAVAILABLE, "a backup has replaced a file during the job")
+                    : failedFuture(failure));
   }
 
   static BackupTask createVerificationTask(StoredCopy copy, BackupFile file) {

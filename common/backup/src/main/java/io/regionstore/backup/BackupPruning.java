@@ -2,7 +2,9 @@ package io.regionstore.backup;
 
 import io.regionstore.protocol.BackupJobResult;
 import io.regionstore.protocol.BackupJobSpec;
+import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -19,6 +21,8 @@ import java.util.function.Consumer;
  * copy which that attempt may still delete, because such a copy has lost its checksum record.
  */
 final class BackupPruning extends BackupVerification {
+  private String newestManifestKey = "";
+
   BackupPruning(JobContext context, BackupJobSpec spec) {
     super(context, spec);
   }
@@ -37,6 +41,7 @@ final class BackupPruning extends BackupVerification {
 
   private CompletableFuture<Void> pruneBackups(
       List<BackupStorage.StoredObject> manifests, BackupStorage.Lock lock) {
+    newestManifestKey = manifests.get(manifests.size() - 1).key();
     int removedCount = Math.max(0, manifests.size() - spec.getKeepCount());
     return loadManifests(manifests.subList(removedCount, manifests.size()))
         .thenCompose(unused -> verifyNewestBackup(/* isReadRequired= */ removedCount > 0))
@@ -126,10 +131,21 @@ final class BackupPruning extends BackupVerification {
         });
   }
 
-  /** The renewal proves that no backup has started between the manifests' listing and now. */
+  /**
+   * The renewal proves that no backup is running. In a full store, one may have come and gone since
+   * the manifests' listing, so that is repeated.
+   */
   private CompletableFuture<Void> deleteUnderLock(
       List<BackupStorage.StoredObject> objects, BackupStorage.Lock lock) {
-    return io.runTask(lock::renewLease)
+    return io.runTask(
+            () -> {
+              lock.renewLease();
+              List<BackupStorage.StoredObject> manifests = selectManifests();
+              if (!manifests.get(manifests.size() - 1).key().equals(newestManifestKey)) {
+                throw new StoreException(
+                    ErrorCode.FENCED, "another job has added a backup during the pruning");
+              }
+            })
         .thenCompose(
             unused ->
                 deleteObjects(objects.stream().map(BackupStorage.StoredObject::key).toList()));

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
@@ -50,22 +51,32 @@ final class BackupRestore extends BackupJob {
             })
         .thenCompose(
             manifest ->
-                io.runQuery(() -> planTasks(manifest))
-                    .thenCompose(tasks -> restoreBackup(manifest, tasks)));
+                io.runQuery(() -> listFileIds(manifest))
+                    .thenCompose(ids -> restoreFiles(manifest, ids)));
+  }
+
+  private static Set<StoreFileId> listFileIds(ManifestSummary manifest) {
+    return manifest.content().getFilesList().stream()
+        .map(file -> StoreFileId.of(manifest.content().getClusterId(), file))
+        .collect(Collectors.toSet());
+  }
+
+  private CompletableFuture<Void> restoreFiles(ManifestSummary manifest, Set<StoreFileId> ids) {
+    state.reportFileCount(ids.size());
+    return useCopies(
+        ids,
+        inventory ->
+            io.runQuery(() -> planTasks(manifest, inventory))
+                .thenCompose(tasks -> restoreBackup(manifest, tasks)));
   }
 
   /**
    * Returns the store files of each physical file. Throws if one is missing or has a wrong size.
    */
-  private List<List<BackupObject>> planTasks(ManifestSummary manifest) throws IOException {
+  private static List<List<BackupObject>> planTasks(
+      ManifestSummary manifest, CopyInventory inventory) {
     long clusterId = manifest.content().getClusterId();
     List<BackupFile> files = manifest.content().getFilesList();
-    CopyInventory inventory =
-        CopyInventory.listCopies(
-            storage,
-            files.stream()
-                .map(file -> StoreFileId.of(clusterId, file))
-                .collect(Collectors.toSet()));
     // Largest first, so that no large file remains for a single transfer at the end.
     return files.stream()
         .sorted(Comparator.comparingLong(BackupFile::getStartOffset))

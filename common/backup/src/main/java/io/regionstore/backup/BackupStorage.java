@@ -76,6 +76,14 @@ public interface BackupStorage {
   /** Throws if another job holds the lock. An earlier attempt of the same job loses it. */
   Lock acquireLock(String key, long jobId) throws IOException;
 
+  /**
+   * As {@link #acquireLock(String, long)}, for a pruning. It also works in a full store, and on the
+   * lock of another user's reader. It does not prove that no backup has committed in between.
+   */
+  default Lock acquireLockForDeletion(String key, long jobId) throws IOException {
+    return acquireLock(key, jobId);
+  }
+
   default Lock acquireLock(long jobId) throws IOException {
     return acquireLock(WRITER_LOCK_KEY, jobId);
   }

@@ -41,6 +41,7 @@ class BackupVerification extends BackupJob {
   private CompletableFuture<Void> verifySelectedBackups() {
     return io.runQuery(this::selectManifests)
         .thenCompose(this::loadManifests)
+        .thenRun(() -> state.reportFileCount(filesById.size()))
         .thenCompose(unused -> verifyFiles(filesById, /* isReadRequired= */ true));
   }
 
@@ -61,14 +62,13 @@ class BackupVerification extends BackupJob {
   /** Fails with {@code CORRUPTED} if any of {@code files} is defective. See {@link #verifyCopy}. */
   final CompletableFuture<Void> verifyFiles(
       Map<StoreFileId, ListedFile> files, boolean isReadRequired) {
-    return io.runQuery(() -> CopyInventory.listCopies(storage, files.keySet()))
-        .thenCompose(
-            inventory -> {
-              startProgress(
-                  files.values().stream().mapToLong(listed -> listed.file().getSizeBytes()).sum());
-              return runInParallel(
-                  files.values(), listed -> verifyFile(listed, inventory, isReadRequired));
-            })
+    return useCopies(files.keySet(), inventory -> verifyCopies(files, inventory, isReadRequired));
+  }
+
+  private CompletableFuture<Void> verifyCopies(
+      Map<StoreFileId, ListedFile> files, CopyInventory inventory, boolean isReadRequired) {
+    startProgress(files.values().stream().mapToLong(listed -> listed.file().getSizeBytes()).sum());
+    return runInParallel(files.values(), listed -> verifyFile(listed, inventory, isReadRequired))
         .thenRun(
             () -> {
               if (defectCount > 0) {

@@ -82,6 +82,16 @@ final class CopyInventory {
     return copy;
   }
 
+  /** Returns whether this inventory has a copy that {@code earlier} lacks. */
+  boolean hasCopyBeyond(CopyInventory earlier) {
+    return copiesById.keySet().stream()
+        .anyMatch(id -> !earlier.listKeys(id).containsAll(listKeys(id)));
+  }
+
+  private List<String> listKeys(StoreFileId id) {
+    return getCopies(id).stream().map(copy -> copy.object().key()).toList();
+  }
+
   private StoreException createMissingCopyError(StoreFileId id, BackupFile file) {
     String recordedKey = missingKeysById.get(id);
     return recordedKey != null

@@ -28,13 +28,14 @@ final class DirectoryLock implements BackupStorage.Lock {
   }
 
   /** Creates {@code directory} if necessary. Throws {@code UNAVAILABLE} if it is locked. */
-  static DirectoryLock lockDirectory(Path directory, String key) throws IOException {
+  static DirectoryLock lockDirectory(Path directory, String key, boolean isShared)
+      throws IOException {
     checkArgument(
         Files.isDirectory(directory) || !Files.exists(directory),
         "'" + directory + "' is not a directory");
     DurableFiles.createDirectories(directory);
     var lock = new DirectoryLock(directory.toRealPath().resolve(key));
-    if (!OPEN_PATHS.add(lock.path) || !lock.tryLockFile()) {
+    if (!OPEN_PATHS.add(lock.path) || !lock.tryLockFile(isShared)) {
       throw new StoreException(
           ErrorCode.UNAVAILABLE,
           "another backup is %s directory '%s'"
@@ -43,11 +44,14 @@ final class DirectoryLock implements BackupStorage.Lock {
     return lock;
   }
 
-  private boolean tryLockFile() throws IOException {
+  private boolean tryLockFile(boolean isShared) throws IOException {
     boolean isLocked = false;
     try {
-      channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-      isLocked = channel.tryLock() != null;
+      channel =
+          isShared
+              ? FileChannel.open(path)
+              : FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      isLocked = channel.tryLock(0, Long.MAX_VALUE, isShared) != null;
       return isLocked;
     } catch (OverlappingFileLockException lockedInThisProcess) {
       return false;

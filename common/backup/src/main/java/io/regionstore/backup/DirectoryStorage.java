@@ -94,7 +94,17 @@ public record DirectoryStorage(Path root) implements BackupStorage {
 
   @Override
   public BackupStorage.Lock acquireLock(String key, long jobId) throws IOException {
-    return DirectoryLock.lockDirectory(root, key);
+    return DirectoryLock.lockDirectory(root, key, /* isShared= */ false);
+  }
+
+  /** A shared lock conflicts with its reader's, and needs no right to write the file. */
+  @Override
+  public BackupStorage.Lock acquireLockForDeletion(String key, long jobId) throws IOException {
+    try {
+      return DirectoryLock.lockDirectory(root, key, /* isShared= */ BackupKeys.isReaderKey(key));
+    } catch (NoSuchFileException removedByReader) {
+      return acquireLock(key, jobId);
+    }
   }
 
   private void listFiles(String prefix, Consumer<StoredObject> consumer) throws IOException {

@@ -45,4 +45,9 @@ public interface JobState {
   default OptionalLong findResult(BackupFile file) {
     return OptionalLong.empty();
   }
+
+  /**
+   * The attempt has loaded all its files, so it needs no memory for more than {@code fileCount}.
+   */
+  default void reportFileCount(int fileCount) {}
 }

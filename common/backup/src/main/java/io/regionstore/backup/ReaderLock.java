@@ -35,7 +35,7 @@ final class ReaderLock implements BackupStorage.Lock {
     storage.listObjects(BackupKeys.READER_PREFIX, object -> keys.add(object.key()));
     keys.removeIf(key -> !BackupKeys.isReaderKey(key));
     for (String key : keys) {
-      storage.acquireLock(key, jobId).close();
+      storage.acquireLockForDeletion(key, jobId).close();
       storage.deleteObjects(List.of(key));
     }
   }

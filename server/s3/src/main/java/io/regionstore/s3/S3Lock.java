@@ -20,8 +20,9 @@ import software.amazon.awssdk.utils.Md5Utils;
  * HOLDER_ID RENEWAL_COUNT}. No decision compares the clocks of two machines: another job takes the
  * lock after it has seen no renewal for the lease timeout.
  *
- * <p>A full store may accept only empty objects. The holder is then in the empty object's metadata.
- * Other jobs take such a lock without waiting, which fences its holder as usual.
+ * <p>A full store may accept only empty objects. A pruning's holder is then in the empty object's
+ * metadata. Other jobs take such a lock without waiting, which fences its holder until a late
+ * duplicate of its write arrives.
  */
 final class S3Lock implements BackupStorage.Lock {
   static final Duration LEASE_TIMEOUT = Duration.ofSeconds(60);
@@ -54,10 +55,11 @@ final class S3Lock implements BackupStorage.Lock {
   }
 
   /** Blocks until the holder, if there is one, has released, renewed or lost its lease. */
-  static S3Lock acquireLock(S3Bucket bucket, String key, long jobId, Duration leaseTimeout)
+  static S3Lock acquireLock(
+      S3Bucket bucket, String key, long jobId, Duration leaseTimeout, boolean mayBeEmpty)
       throws InterruptedIOException {
     var lock = new S3Lock(bucket, key, jobId);
-    lock.takeVersion(lock.awaitReplaceableVersion(leaseTimeout));
+    lock.takeVersion(lock.awaitReplaceableVersion(leaseTimeout), mayBeEmpty);
     lock.renewLease();
     return lock;
   }
@@ -88,11 +90,11 @@ final class S3Lock implements BackupStorage.Lock {
     }
   }
 
-  private void takeVersion(Version version) {
+  private void takeVersion(Version version, boolean mayBeEmpty) {
     try {
       replaceVersion(version, holderPrefix + 0, Map.of());
     } catch (StoreException failure) {
-      if (!readVersion().equals(version)) {
+      if (!mayBeEmpty || !readVersion().equals(version)) {
         throw failure;
       }
       replaceVersion(version, "", holderMetadata);

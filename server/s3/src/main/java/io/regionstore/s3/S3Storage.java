@@ -123,6 +123,11 @@ record S3Storage(S3Bucket bucket, Duration leaseTimeout) implements BackupStorag
 
   @Override
   public BackupStorage.Lock acquireLock(String key, long jobId) throws IOException {
-    return S3Lock.acquireLock(bucket, key, jobId, leaseTimeout);
+    return S3Lock.acquireLock(bucket, key, jobId, leaseTimeout, /* mayBeEmpty= */ false);
+  }
+
+  @Override
+  public BackupStorage.Lock acquireLockForDeletion(String key, long jobId) throws IOException {
+    return S3Lock.acquireLock(bucket, key, jobId, leaseTimeout, /* mayBeEmpty= */ true);
   }
 }

@@ -217,12 +217,21 @@ class S3StorageTest {
     storage.acquireLock(2).close();
     proxy.injectFault("PUT .*lock", 1, FaultProxy.respondWithError(403, "QuotaExceeded"));
 
-    BackupStorage.Lock lock = storage.acquireLock(1);
+    BackupStorage.Lock lock = storage.acquireLockForDeletion(BackupStorage.WRITER_LOCK_KEY, 1);
 
     lock.renewLease();
     assertThat(readObject("lock")).isEmpty();
     storage.acquireLock(2).close();
     assertFailure(lock::renewLease, ErrorCode.FENCED, "has taken the lock");
+  }
+
+  /** A late duplicate of an empty write could give the lock back after another job has held it. */
+  @Test
+  void backupTakesNoEmptyLock() throws IOException {
+    storage.acquireLock(2).close();
+    proxy.injectFault("PUT .*lock", 1, FaultProxy.respondWithError(403, "QuotaExceeded"));
+
+    assertFailure(() -> storage.acquireLock(1), ErrorCode.PERMISSION_DENIED, "QuotaExceeded");
   }
 
   @Test

@@ -157,6 +157,11 @@ public final class BackupJobRun implements JobState {
   }
 
   @Override
+  public void reportFileCount(int fileCount) {
+    memory.shrinkTo(fileCount);
+  }
+
+  @Override
   public CompletableFuture<Void> beginCommit(BackupJobResult plannedResult) {
     return updateRecord((job, _) -> job.setIsCommitting(true).setPlannedResult(plannedResult));
   }
@@ -217,12 +222,14 @@ public final class BackupJobRun implements JobState {
   }
 
   private CompletableFuture<BackupJobResult> runAttempt() {
-    return Futures.invoke(this::runSteps)
+    return memory
+        .acquire(this::isCancelled)
+        .thenCompose(_ -> runSteps())
         .exceptionallyCompose(
             failure -> {
               if (Futures.unwrap(failure) instanceof BackupFailures.FileCountException
                   && memory.tryEnlarge()) {
-                return memory.acquire(this::isCancelled).thenCompose(_ -> runAttempt());
+                return runAttempt();
               }
               return Futures.sleep(
                       term.getLoop(), allowsRetry(failure) ? RETRY_DELAY : Duration.ZERO)

@@ -93,6 +93,8 @@ class BackupTest extends BackupFixture {
 
     awaitSlowOperation(restore);
     Path abandonedLock = Files.createFile(directory.resolve("reader-0000000000000001"));
+    // As for a file of another user, unless the test runs as root.
+    assertThat(abandonedLock.toFile().setReadOnly()).isTrue();
     assertThat(
             script
                 .await(script.admin.pruneBackups(directory, 1, BackupOptions.DEFAULT))

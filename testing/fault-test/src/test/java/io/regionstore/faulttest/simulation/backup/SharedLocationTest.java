@@ -99,6 +99,49 @@ class SharedLocationTest extends BackupFixture {
     assertThat(restoreNewestBackup(standby)).containsExactly("later");
   }
 
+  /** The lock of a full store can return to a pruning, so this backup appears without taking it. */
+  @Test
+  void pruningKeepsBackupThatFollowedItsListing() {
+    uploadBackup(script);
+    standby.put("e", "later");
+    uploadBackup(standby);
+    ByteString laterManifest = objectStore.getBytes("manifest-000002");
+    objectStore.deleteObjects(List.of("manifest-000002"));
+    objectStore.setRequestListener(
+        request -> {
+          if (request.startsWith("LIST files")) {
+            objectStore.putObject("manifest-000002", laterManifest);
+          }
+        });
+
+    awaitSlowOperation(script.admin.pruneBackups(LOCATION, 7, DEFAULT));
+
+    assertThat(restoreNewestBackup(standby)).containsExactly("later");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readerContinuesWithCopiesThatBackupHasReplaced(boolean isRestore) {
+    uploadBackup(script);
+    CompletableFuture<?> reader =
+        isRestore
+            ? standby.admin.restoreBackup(LOCATION, RESTORED, SLOW)
+            : standby.admin.verifyBackups(LOCATION, SLOW);
+    standby.simulation.runFor(Duration.ofSeconds(10));
+    List<String> oldKeys = objectStore.listKeys(".store");
+    objectStore.setRequestListener(
+        request -> {
+          if (oldKeys.contains(request.replace("GET ", ""))) {
+            throw new StoreException(ErrorCode.UNAVAILABLE, "SlowDown");
+          }
+        });
+
+    uploadBackup(script);
+
+    assertThat(objectStore.listKeys(".store")).doesNotContainAnyElementsOf(oldKeys);
+    standby.simulation.await(reader, Duration.ofMinutes(10));
+  }
+
   @Test
   void manifestInTransitDoesNotFollowPruningOfItsFiles() {
     uploadBackup(standby);
