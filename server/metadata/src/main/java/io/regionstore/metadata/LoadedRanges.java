@@ -8,15 +8,17 @@ import io.regionstore.protocol.RegionRecord;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
  * Computations on a region's list of loaded ranges. A region remembers the ranges of its latest
- * loads, only the ids of earlier ones, and only a bound on the creation times of the rest. See
- * journal/decisions/bulk-load.md.
+ * loads, only the ids and some end keys of earlier ones, and only a bound on the creation times of
+ * the rest. See journal/decisions/bulk-load.md.
  */
 public final class LoadedRanges {
   /** The loads whose ranges a region keeps, however long their keys are. */
@@ -28,6 +30,12 @@ public final class LoadedRanges {
   private static final int MAX_RANGE_BYTES = 128 << 10;
 
   static final int MAX_DISCARDED_ID_COUNT = 8_192;
+
+  /** Bounds the end keys of the discarded loads. */
+  private static final int MAX_END_KEY_BYTES = 32 << 10;
+
+  /** The encoded size of an end key's map entry, apart from the key. */
+  private static final int END_KEY_OVERHEAD_BYTES = 15;
 
   /** The load id of an element with {@link DiscardedLoads}. */
   private static final long SUMMARY_LOAD_ID = Long.MIN_VALUE;
@@ -54,10 +62,24 @@ public final class LoadedRanges {
         .map(LoadedRange::getDiscardedLoads)
         .anyMatch(
             discarded ->
-                discarded.getLoadIdsList().contains(requested.getLoadId())
+                (discarded.getLoadIdsList().contains(requested.getLoadId())
+                        && new KeyRange(
+                                ByteString.EMPTY, getEndKey(discarded, requested.getLoadId()))
+                            .contains(requested.getStartKey()))
                     || (discarded.hasMaxUnlistedTimeMicros()
                         && requested.getCreationTimeMicros()
                             <= discarded.getMaxUnlistedTimeMicros()));
+  }
+
+  /** Returns the empty key, which is no bound, if {@code discarded} has none for the load. */
+  private static ByteString getEndKey(DiscardedLoads discarded, long loadId) {
+    return discarded.getEndKeysByLoadIdOrDefault(loadId, ByteString.EMPTY);
+  }
+
+  private static ByteString getHigherEndKey(ByteString first, ByteString second) {
+    return first.isEmpty() || second.isEmpty()
+        ? ByteString.EMPTY
+        : Collections.max(List.of(first, second), KeyRange.KEY_ORDER);
   }
 
   /** Returns whether {@code lower} and {@code upper} are adjacent ranges of one load. */
@@ -152,18 +174,24 @@ public final class LoadedRanges {
    */
   private static LoadedRange summarizeLoads(List<LoadedRange> ranges) {
     var timesByLoadId = new LinkedHashMap<Long, Long>();
+    var endKeysByLoadId = new HashMap<Long, ByteString>();
     var unlistedTimes = new ArrayList<Long>();
     for (LoadedRange range : ranges) {
       DiscardedLoads earlier = range.getDiscardedLoads();
       for (int index = 0; index < earlier.getLoadIdsCount(); index++) {
         timesByLoadId.merge(
             earlier.getLoadIds(index), earlier.getCreationTimesMicros(index), Math::max);
+        endKeysByLoadId.merge(
+            earlier.getLoadIds(index),
+            getEndKey(earlier, earlier.getLoadIds(index)),
+            LoadedRanges::getHigherEndKey);
       }
       if (earlier.hasMaxUnlistedTimeMicros()) {
         unlistedTimes.add(earlier.getMaxUnlistedTimeMicros());
       }
       if (!range.hasDiscardedLoads()) {
         timesByLoadId.merge(range.getLoadId(), range.getCreationTimeMicros(), Math::max);
+        endKeysByLoadId.merge(range.getLoadId(), range.getEndKey(), LoadedRanges::getHigherEndKey);
       }
     }
     var loads = new ArrayList<>(timesByLoadId.entrySet());
@@ -175,16 +203,41 @@ public final class LoadedRanges {
     for (Map.Entry<Long, Long> load : loads.subList(unlistedCount, loads.size())) {
       summary.addLoadIds(load.getKey()).addCreationTimesMicros(load.getValue());
     }
-    List<ByteString> endKeys = ranges.stream().map(LoadedRange::getEndKey).toList();
+    addEndKeys(summary, endKeysByLoadId);
     return LoadedRange.newBuilder()
         .setLoadId(SUMMARY_LOAD_ID)
         .setStartKey(Collections.min(ranges, START_ORDER).getStartKey())
         .setEndKey(
-            endKeys.contains(ByteString.EMPTY)
-                ? ByteString.EMPTY
-                : Collections.max(endKeys, KeyRange.KEY_ORDER))
+            ranges.stream()
+                .map(LoadedRange::getEndKey)
+                .reduce(LoadedRanges::getHigherEndKey)
+                .orElseThrow())
         .setDiscardedLoads(summary)
         .build();
+  }
+
+  /**
+   * Adds the end keys that fit, latest load first. Only an unfinished load needs one, so those with
+   * a final zero byte come last: a load's last file ends at the successor of its last row key.
+   */
+  private static void addEndKeys(
+      DiscardedLoads.Builder summary, Map<Long, ByteString> endKeysByLoadId) {
+    List<Map.Entry<Long, ByteString>> entries =
+        summary.getLoadIdsList().reversed().stream()
+            .map(id -> Map.entry(id, Objects.requireNonNull(endKeysByLoadId.get(id))))
+            .filter(entry -> !entry.getValue().isEmpty())
+            .sorted(
+                Comparator.comparing(
+                    entry -> entry.getValue().byteAt(entry.getValue().size() - 1) == 0))
+            .toList();
+    long totalBytes = 0;
+    for (Map.Entry<Long, ByteString> entry : entries) {
+      totalBytes += entry.getValue().size() + END_KEY_OVERHEAD_BYTES;
+      if (totalBytes > MAX_END_KEY_BYTES) {
+        return;
+      }
+      summary.putEndKeysByLoadId(entry.getKey(), entry.getValue());
+    }
   }
 
   /** Removes the keys of other regions, so that a merge needs only to concatenate two lists. */

@@ -58,6 +58,30 @@ class LoadedRangesTest {
   }
 
   @Test
+  void acceptsNextFileOfLoadWhoseEarlierFilesWereDiscarded() {
+    RegionRecord record = EMPTY_REGION;
+    long lastLoadId = 1;
+    for (int startKey = 0; startKey < 300; startKey += 100) {
+      LoadedRange file =
+          createRange(1, startKey, 1).toBuilder().setOperationTimeNanos(lastLoadId).build();
+      assertThat(isKnown(record, file)).as("the file at %d", startKey).isFalse();
+      RegionRecord.Builder builder = RecordTransitions.load(record, List.of(), file, 0).toBuilder();
+      // The end keys of these finished loads exceed the summary's limit.
+      for (int index = 0; index < 2_000; index++) {
+        lastLoadId++;
+        builder.addLoadedRanges(
+            createRange(lastLoadId, 0, lastLoadId).toBuilder()
+                .setEndKey(ByteString.copyFromUtf8("9999\0")));
+      }
+      record = RecordTransitions.joinLoadedRanges(builder.build());
+
+      assertThat(LoadedRanges.findFirstOverlap(record, 1, KeyRange.ALL)).isEmpty();
+      assertThat(isKnown(record, file)).isTrue();
+      assertThat(isKnown(record, createRange(1, 0, 1))).isTrue();
+    }
+  }
+
+  @Test
   void decidesByCreationTimeOnceIdsAreDiscarded() {
     int loadCount = 2 * LoadedRanges.MAX_DISCARDED_ID_COUNT;
     RegionRecord.Builder builder = EMPTY_REGION.toBuilder();

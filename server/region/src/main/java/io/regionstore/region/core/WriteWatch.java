@@ -4,6 +4,7 @@ import io.regionstore.protocol.ByteReader;
 import io.regionstore.protocol.LoadFileContent;
 import io.regionstore.storage.file.BloomFilter;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.stream.LongStream;
 
 /**
@@ -12,7 +13,9 @@ import java.util.stream.LongStream;
  */
 public final class WriteWatch {
   private final long[] sortedKeyHashes;
-  private boolean hasConflict;
+
+  /** Indexes into {@link #sortedKeyHashes}. */
+  private final BitSet writtenIndexes = new BitSet();
 
   /** Reads all keys of {@code file}, which should happen in the background. */
   public WriteWatch(LoadFileContent file) {
@@ -22,15 +25,24 @@ public final class WriteWatch {
       hashes.add(BloomFilter.hashKey(rows.getArray(), rows.skipBytes(keyLength), keyLength));
       rows.skipBytes(rows.readVarint());
     }
-    sortedKeyHashes = hashes.build().sorted().toArray();
+    sortedKeyHashes = hashes.build().sorted().distinct().toArray();
   }
 
   public boolean hasConflict() {
-    return hasConflict;
+    return !writtenIndexes.isEmpty();
+  }
+
+  /** Returns whether a write or another load may have changed this row of the load. */
+  public boolean hasConflict(byte[] array, int keyOffset, int keyLength) {
+    return hasConflict()
+        && writtenIndexes.get(findIndex(BloomFilter.hashKey(array, keyOffset, keyLength)));
   }
 
   void recordWrite(byte[] array, int keyOffset, int keyLength) {
-    hasConflict = hasConflict || containsHash(BloomFilter.hashKey(array, keyOffset, keyLength));
+    int index = findIndex(BloomFilter.hashKey(array, keyOffset, keyLength));
+    if (index >= 0) {
+      writtenIndexes.set(index);
+    }
   }
 
   /** {@code other} has the keys of a load that has committed. */
@@ -41,11 +53,13 @@ public final class WriteWatch {
       while (index < sortedKeyHashes.length && sortedKeyHashes[index] < hash) {
         index++;
       }
-      hasConflict |= index < sortedKeyHashes.length && sortedKeyHashes[index] == hash;
+      if (index < sortedKeyHashes.length && sortedKeyHashes[index] == hash) {
+        writtenIndexes.set(index);
+      }
     }
   }
 
-  private boolean containsHash(long hash) {
-    return Arrays.binarySearch(sortedKeyHashes, hash) >= 0;
+  private int findIndex(long hash) {
+    return Arrays.binarySearch(sortedKeyHashes, hash);
   }
 }

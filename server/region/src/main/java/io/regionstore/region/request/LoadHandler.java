@@ -38,6 +38,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -283,14 +284,14 @@ public final class LoadHandler {
       Attempt attempt, TableSchema schema, FileKeys keys, List<FileReference> files) {
     Region region = attempt.region;
     var rowRange = new KeyRange(files.getFirst().getLowerBound(), files.getLast().getUpperBound());
-    Supplier<CompletableFuture<LoadResponse>> lockedSteps =
-        () -> {
+    Function<LoadSizeCheck.Result, CompletableFuture<LoadResponse>> lockedSteps =
+        unlockedCheck -> {
           Rejection rejection = checkAttempt(attempt);
           if (rejection != null) {
             return reject(rejection);
           }
           if (!keys.hasServerTimestamp || !keys.watch.hasConflict()) {
-            return flushAndCommit(attempt, keys, files, rowRange);
+            return flushAndCommit(attempt, keys, files, rowRange, unlockedCheck);
           }
           return writeFiles(
                   attempt,
@@ -300,7 +301,8 @@ public final class LoadHandler {
               .thenCompose(
                   newFiles ->
                       abandonUnlessAdded(
-                          newFiles, () -> flushAndCommit(attempt, keys, newFiles, rowRange)))
+                          newFiles,
+                          () -> flushAndCommit(attempt, keys, newFiles, rowRange, unlockedCheck)))
               .thenApply(
                   response -> {
                     if (!response.hasRejection()) {
@@ -312,15 +314,38 @@ public final class LoadHandler {
     return (region.getUnflushedBytes() > MAX_LOCKED_FLUSH_BYTES
             ? flusher.flushRowsIn(region, rowRange)
             : Futures.completedVoid())
-        .thenCompose(_ -> commitQueue.probe())
-        .thenCompose(_ -> region.getRangeLocks().runLockedLoad(rowRange, lockedSteps));
+        .thenCompose(
+            _ ->
+                sizeCheck.checkRows(
+                    region,
+                    attempt.file,
+                    files,
+                    rowRange,
+                    LoadSizeCheck.Result.NO_ROW_READ,
+                    keys.watch))
+        .thenCompose(
+            unlockedCheck ->
+                commitQueue
+                    .probe()
+                    .thenCompose(
+                        _ ->
+                            region
+                                .getRangeLocks()
+                                .runLockedLoad(rowRange, () -> lockedSteps.apply(unlockedCheck))));
   }
 
   private CompletableFuture<LoadResponse> flushAndCommit(
-      Attempt attempt, FileKeys keys, List<FileReference> files, KeyRange rowRange) {
+      Attempt attempt,
+      FileKeys keys,
+      List<FileReference> files,
+      KeyRange rowRange,
+      LoadSizeCheck.Result unlockedCheck) {
     return flusher
         .flushRowsIn(attempt.region, rowRange)
-        .thenCompose(_ -> sizeCheck.checkRows(attempt.region, attempt.file, files, rowRange))
+        .thenCompose(
+            _ ->
+                sizeCheck.checkRows(
+                    attempt.region, attempt.file, files, rowRange, unlockedCheck, keys.watch))
         .thenCompose(
             _ -> commitQueue.runExclusively(() -> commitOnce(attempt, keys, files, rowRange)));
   }

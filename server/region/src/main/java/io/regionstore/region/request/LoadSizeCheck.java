@@ -9,6 +9,7 @@ import io.regionstore.protocol.PackedMutations;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.region.core.HostContext;
 import io.regionstore.region.core.Region;
+import io.regionstore.region.core.WriteWatch;
 import io.regionstore.runtime.Futures;
 import io.regionstore.storage.ReadContext;
 import io.regionstore.storage.StorageSettings;
@@ -20,10 +21,19 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Keeps a load from growing a row past its limit. It reads the size of a stored row only if the
- * largest rows of the region's files leave that possible.
+ * largest rows of the region's files leave that possible. Those reads precede the load's lock,
+ * under which only the rows that have changed since are read again.
  */
 final class LoadSizeCheck {
   private static final int ROWS_PER_TASK = 64;
+  private static final int EXAMINED_ROWS_PER_TASK = 16_384;
+
+  /**
+   * A completed check, which has read the rows whose loaded size exceeds {@code maxUnreadBytes}.
+   */
+  record Result(long maxUnreadBytes) {
+    static final Result NO_ROW_READ = new Result(Long.MAX_VALUE);
+  }
 
   private final HostContext host;
   private final RequestRunner runner;
@@ -35,18 +45,35 @@ final class LoadSizeCheck {
 
   /**
    * Fails with {@code INVALID_ARGUMENT} if a row of {@code file} in {@code rowRange} would be too
-   * large. That range is locked and flushed, and {@code newFiles} have its rows.
+   * large. {@code newFiles} have those rows. The check is complete only if that range is locked and
+   * flushed. It skips the rows that {@code earlier} has read, unless {@code watch} saw them change.
    */
-  CompletableFuture<Void> checkRows(
-      Region region, LoadFileContent file, List<FileReference> newFiles, KeyRange rowRange) {
+  CompletableFuture<Result> checkRows(
+      Region region,
+      LoadFileContent file,
+      List<FileReference> newFiles,
+      KeyRange rowRange,
+      Result earlier,
+      WriteWatch watch) {
     long storedBytes = computeMaxStoredRowBytes(region.getRecord(), rowRange);
     long loadedBytes = newFiles.stream().mapToLong(FileReference::getMaxRowBytes).max().orElse(0);
     if (storedBytes == 0 || storedBytes + loadedBytes <= getMaxRowBytes()) {
-      return Futures.completedVoid();
+      return CompletableFuture.completedFuture(Result.NO_ROW_READ);
     }
+    var result = new Result(getMaxRowBytes() - storedBytes);
     return Futures.computeInBackground(host.environment(), () -> file.narrowTo(rowRange))
         .thenCompose(
-            part -> new RowChecks(region, part.openRows(), storedBytes, loadedBytes).runChecks());
+            part ->
+                new RowChecks(
+                        region,
+                        part.openRows(),
+                        loadedBytes,
+                        (array, keyOffset, keyLength, sizeBytes) ->
+                            sizeBytes > result.maxUnreadBytes
+                                && (sizeBytes <= earlier.maxUnreadBytes
+                                    || watch.hasConflict(array, keyOffset, keyLength)))
+                    .runChecks())
+        .thenApply(_ -> result);
   }
 
   private long getMaxRowBytes() {
@@ -70,26 +97,34 @@ final class LoadSizeCheck {
         .orElse(0);
   }
 
+  private interface RowSelector {
+    boolean isSelected(byte[] array, int keyOffset, int keyLength, long sizeBytes);
+  }
+
   private record LoadedRow(byte[] key, long sizeBytes) {}
 
   /** The checks of one file, a few in each task of the event loop. */
   private final class RowChecks {
     private final Region region;
     private final ByteReader rows;
-    private final long maxStoredBytes;
     private final long maxLoadedBytes;
+    private final RowSelector selector;
     private final CompletableFuture<Void> result = new CompletableFuture<>();
 
-    RowChecks(Region region, ByteReader rows, long maxStoredBytes, long maxLoadedBytes) {
+    RowChecks(Region region, ByteReader rows, long maxLoadedBytes, RowSelector selector) {
       this.region = region;
       this.rows = rows;
-      this.maxStoredBytes = maxStoredBytes;
       this.maxLoadedBytes = maxLoadedBytes;
+      this.selector = selector;
     }
 
     CompletableFuture<Void> runChecks() {
       var batch = new ArrayDeque<LoadedRow>();
-      while (rows.hasRemaining() && batch.size() < ROWS_PER_TASK) {
+      for (int examinedCount = 0;
+          rows.hasRemaining()
+              && batch.size() < ROWS_PER_TASK
+              && examinedCount < EXAMINED_ROWS_PER_TASK;
+          examinedCount++) {
         int keyLength = rows.readVarint();
         int keyOffset = rows.skipBytes(keyLength);
         int cellsLength = rows.readVarint();
@@ -97,14 +132,14 @@ final class LoadSizeCheck {
         // The stored form may lack replaced cells, and may have a header.
         long sizeBytes =
             Math.min(cellsLength + PackedMutations.RETENTION_VERSION_BYTES, maxLoadedBytes);
-        if (sizeBytes + maxStoredBytes > getMaxRowBytes()) {
+        if (selector.isSelected(rows.getArray(), keyOffset, keyLength, sizeBytes)) {
           batch.add(
               new LoadedRow(
                   Arrays.copyOfRange(rows.getArray(), keyOffset, keyOffset + keyLength),
                   sizeBytes));
         }
       }
-      if (batch.isEmpty()) {
+      if (batch.isEmpty() && !rows.hasRemaining()) {
         result.complete(null);
       } else {
         Futures.handleOutcome(

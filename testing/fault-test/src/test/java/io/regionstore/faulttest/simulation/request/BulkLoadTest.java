@@ -17,6 +17,7 @@ import io.regionstore.client.Scan;
 import io.regionstore.client.TableChange;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
+import io.regionstore.fileservice.FileMethods;
 import io.regionstore.metadata.LoadedRanges;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.ClusterMethods;
@@ -30,6 +31,7 @@ import io.regionstore.simulation.SimulatedNetwork;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -252,6 +254,48 @@ class BulkLoadTest {
                 createRow("z", "small"))));
 
     assertThat(script.scanKeys(Scan.ALL)).containsExactly("a", "n", "stored", "z");
+  }
+
+  @Test
+  void readsStoredRowsBeforeItLocksWrites() {
+    script.put("c", "small");
+    var incompressibleBytes = new byte[450_000];
+    new Random(1).nextBytes(incompressibleBytes);
+    script.put("m", Base64.getEncoder().encodeToString(incompressibleBytes));
+    script.await(script.admin.flushTable(TABLE));
+    applyChange(LayoutChange.CRASH);
+    script.put("z", "small");
+    NetworkRule reads =
+        network.delayMessages(
+            NetworkRule.matchReplies(FileMethods.READ_SMALL)
+                .or(NetworkRule.matchReplies(FileMethods.READ_BULK)),
+            Duration.ofMillis(300));
+    CompletableFuture<Void> load =
+        script.table.load(createFile("x".repeat(600_000), "b", "c", "n"));
+    script.simulation.runUntil(() -> reads.getMatchCount() > 0, TIMEOUT);
+
+    CompletableFuture<Void> delete = script.table.deleteRow("d");
+    script.simulation.runFor(Duration.ofMillis(200));
+
+    assertThat(delete).isCompleted();
+    assertThat(load).isNotDone();
+    script.await(load);
+  }
+
+  @Test
+  void rejectsRowThatGrowsAfterItsFirstCheck() {
+    String largeValue = "x".repeat(600_000);
+    script.put("m", largeValue);
+    script.await(script.admin.flushTable(TABLE));
+    NetworkRule probes =
+        network.delayMessages(
+            NetworkRule.matchReplies(ClusterMethods.PROBE_MASTER), Duration.ofMillis(300));
+    CompletableFuture<Void> load = script.table.load(createFile(largeValue, "b", "n"));
+    script.simulation.runUntil(() -> probes.getMatchCount() > 0, TIMEOUT);
+
+    script.put("n", largeValue);
+
+    script.assertRejected(load, "row 'n'");
   }
 
   @Test
