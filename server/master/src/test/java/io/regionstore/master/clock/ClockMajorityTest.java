@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.coordination.WallClockService;
+import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.fileservice.server.FileServer;
 import io.regionstore.master.Master;
@@ -50,7 +51,12 @@ class ClockMajorityTest {
 
   @BeforeEach
   void startFileServers() {
-    List.of("a", "b", "c", "d", "e").forEach(name -> startFileServer(name, Map.of()));
+    List.of("a", "b").forEach(name -> startFileServer(name, Map.of()));
+    // The absence of two failure domains would keep a master from activating at all.
+    List.of("c", "d", "e")
+        .forEach(
+            name ->
+                startFileServer(name, Map.of(FileServiceSettings.FAILURE_DOMAIN.key(), "rack")));
     simulation.runFor(VOTE_DURATION);
   }
 
