@@ -4,7 +4,7 @@
 
 1. **The times carry their lag.** It is how far a server's own clock has jumped since the last vote, plus how far the responding hosts are ahead without a majority. A request that depends on it waits.
 2. **Only running monotonic clocks or the operator narrow the interval.** A suspend and a slew prove nothing, and age confirms only 1% of an age limit.
-3. **What cannot wait is repaired.** Puts are served after a power loss, and a later jump extends their lifetimes.
+3. **What cannot wait is repaired.** Puts are served after a power loss, and a later jump extends their lifetimes. Only the operator ends that period, because a small visible downtime does not bound the omitted one.
 
 ## Rejected
 
@@ -27,9 +27,10 @@ In each pair, all disks and clocks are equal.
 | They boot behind, serve puts, and are corrected in another reboot or a suspend | Two downtimes with correct clocks | Extend nothing, or every repeated power loss would show expired cells. The puts of the first expire early |
 | A counter expires in a downtime that the clocks omit | It is live after a short downtime | Continue it, or no counter would work after a power loss |
 | A counter expires in a downtime or pause, and the clocks then fall back by the same time | The clocks were ahead, and are corrected | Continue it, or no counter would work after a corrected error |
+| Most hosts reboot with corrected clocks, and the clock of a running one steps | Most hosts are off, and the virtual machine of the other pauses | Extend the lifetimes, as in the first pair |
 | A server's clock jumps ahead while no master runs | Its machine resumes | Refuse what depends on it |
 
-`LifetimeExtensionTest` has expected failures for the first three.
+`LifetimeExtensionTest` has expected failures for the first three and the fifth.
 
 ## Test
 

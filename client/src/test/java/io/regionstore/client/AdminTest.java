@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.CheckReport;
+import io.regionstore.protocol.ClockStatus;
 import io.regionstore.protocol.CompactTableRequest;
+import io.regionstore.protocol.ConfirmClockRequest;
 import io.regionstore.protocol.CreateTableRequest;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.NodeWaitList;
@@ -18,6 +20,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -155,6 +158,34 @@ class AdminTest extends SimulatedClientTest {
     assertThat(awaitWithinMillis(admin.listRegions("table"), 1_000))
         .map(RegionInfo::id)
         .containsExactly(2L, 1L);
+  }
+
+  @Test
+  void checksStatedTimeForMasterThatIgnoresIt() {
+    Instant clusterTime = Instant.ofEpochSecond(1_000_000);
+    var status = ClockStatus.newBuilder().setClusterTimeMicros(1_000_000_000_000L);
+    var confirmations = new ArrayList<ConfirmClockRequest>();
+    firstServer.serve(AdminMethods.GET_CLOCK_STATUS, _ -> status.build());
+    firstServer.serve(
+        AdminMethods.CONFIRM_CLOCK,
+        request -> {
+          confirmations.add(request);
+          return status.build();
+        });
+
+    assertThatThrownBy(() -> await(admin.confirmClock(clusterTime)))
+        .isInstanceOf(InvalidRequestException.class)
+        .hasMessageContaining("no majority");
+    status.setHasMajority(true);
+    for (Instant statedTime : List.of(clusterTime.minusSeconds(6), clusterTime.plusSeconds(6))) {
+      assertThatThrownBy(() -> await(admin.confirmClock(statedTime)))
+          .isInstanceOf(InvalidRequestException.class)
+          .hasMessageContaining("differs from the stated time");
+    }
+    assertThat(confirmations).isEmpty();
+
+    await(admin.confirmClock(clusterTime.plusSeconds(4)));
+    assertThat(confirmations).hasSize(1);
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.regionstore.client.BackupOptions;
 import io.regionstore.client.CheckResult;
 import io.regionstore.client.ClockInfo;
 import io.regionstore.client.ClusterSummary;
+import io.regionstore.client.InvalidRequestException;
 import io.regionstore.client.NodeInfo;
 import io.regionstore.client.OperatorClient;
 import io.regionstore.client.PruneResult;
@@ -34,6 +35,8 @@ import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.AlterTableRequest;
 import io.regionstore.protocol.BackupJobSpec;
 import io.regionstore.protocol.BackupMethods;
+import io.regionstore.protocol.ClockStatus;
+import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.CompactTableRequest;
 import io.regionstore.protocol.ConfirmClockRequest;
 import io.regionstore.protocol.CreateTableRequest;
@@ -52,6 +55,7 @@ import io.regionstore.protocol.SnapshotPage;
 import io.regionstore.protocol.SplitRegionRequest;
 import io.regionstore.protocol.TableRequest;
 import io.regionstore.rpc.CallerIdentity;
+import io.regionstore.runtime.StoreException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -480,23 +484,44 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
 
   @Override
   public CompletableFuture<ClockInfo> confirmClock() {
-    return submitConfirmation(ConfirmClockRequest.getDefaultInstance());
+    return caller.startCall(
+        admin ->
+            admin
+                .submitCall(
+                    Kind.WRITE, AdminMethods.CONFIRM_CLOCK, ConfirmClockRequest::getDefaultInstance)
+                .thenApply(AdminMessages::decodeClockStatus));
   }
 
   @Override
   public CompletableFuture<ClockInfo> confirmClock(Instant expectedTime) {
     long timeMicros = TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, expectedTime));
     Arguments.checkRange("expectedTime in microseconds", timeMicros, 1, Long.MAX_VALUE / 2);
-    return submitConfirmation(
-        ConfirmClockRequest.newBuilder().setExpectedTimeMicros(timeMicros).build());
-  }
-
-  private CompletableFuture<ClockInfo> submitConfirmation(ConfirmClockRequest request) {
+    var request = ConfirmClockRequest.newBuilder().setExpectedTimeMicros(timeMicros).build();
     return caller.startCall(
         admin ->
             admin
-                .submitCall(Kind.WRITE, AdminMethods.CONFIRM_CLOCK, () -> request)
+                .submitCall(Kind.READ, AdminMethods.GET_CLOCK_STATUS, () -> NO_ARGUMENTS)
+                .thenAccept(status -> checkStatedTime(status, timeMicros))
+                .thenCompose(
+                    ignored ->
+                        admin.submitCall(Kind.WRITE, AdminMethods.CONFIRM_CLOCK, () -> request))
                 .thenApply(AdminMessages::decodeClockStatus));
+  }
+
+  /**
+   * A master of 0.4.0 confirms any time, and without a majority the retries confirm a later one.
+   */
+  private static void checkStatedTime(ClockStatus status, long expectedTimeMicros) {
+    if (!status.getChecksExpectedTime()) {
+      try {
+        StoreException.checkArgument(
+            status.getHasMajority(),
+            "the time is not confirmed, because no majority of the known hosts confirms it: check it again with 'regionstore clock status'");
+        ClusterTimes.checkStatedTimeError(status.getClusterTimeMicros() - expectedTimeMicros);
+      } catch (StoreException failure) {
+        throw new InvalidRequestException(String.valueOf(failure.getMessage()));
+      }
+    }
   }
 
   @Override

@@ -16,7 +16,8 @@ public final class AgeLimits {
         .reduce(Long.MAX_VALUE, Math::min);
   }
 
-  private static long findShortestMicros(RetentionRule rule) {
+  /** Returns the shortest age in {@code rule}, or {@code Long.MAX_VALUE}. */
+  public static long findShortestMicros(RetentionRule rule) {
     return rule.getMaxAgeMicros() > 0
         ? rule.getMaxAgeMicros()
         : Stream.concat(

@@ -35,6 +35,9 @@ public record ClusterTimes(
   private static final long MAX_DRIFT_MICROS = 1_000_000;
   private static final long MAX_RETRY_WINDOW_MICROS = 120_000_000;
 
+  /** How far the time that an operator confirms may be from cluster time. */
+  private static final long MAX_CONFIRMATION_ERROR_MICROS = 5_000_000;
+
   public static ClusterTimes createWithoutSteps(long nowMicros) {
     return new ClusterTimes(nowMicros, nowMicros, nowMicros, nowMicros, nowMicros, 0, 0);
   }
@@ -47,6 +50,14 @@ public record ClusterTimes(
   /** Returns {@code changeMicros} if it is a step forward, or else 0. */
   public static long filterForwardStep(long changeMicros) {
     return changeMicros > MAX_DRIFT_MICROS ? changeMicros : 0;
+  }
+
+  /** Rejects a confirmation if cluster time is {@code errorMicros} after the stated time. */
+  public static void checkStatedTimeError(long errorMicros) {
+    StoreException.checkArgument(
+        Math.abs(errorMicros) <= MAX_CONFIRMATION_ERROR_MICROS,
+        "the time is not confirmed, because cluster time differs from the stated time by %d s: check it again with 'regionstore clock status'"
+            .formatted(errorMicros / 1_000_000));
   }
 
   /** Returns these times with {@code lagMicros} as both lags. */

@@ -1,10 +1,12 @@
 package io.regionstore.storage;
 
 import com.google.protobuf.ByteString;
+import io.regionstore.protocol.AgeLimits;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.FamilyTimeRange;
 import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.RetentionRule;
 import io.regionstore.protocol.RowEntryCursor;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.protocol.ScanResponse;
@@ -21,6 +23,7 @@ import io.regionstore.storage.read.SourceQuery;
 import io.regionstore.storage.read.SourceSet;
 import io.regionstore.storage.read.StoredValues;
 import io.regionstore.storage.row.DeduplicationKeys;
+import io.regionstore.storage.row.Retention;
 import io.regionstore.storage.row.RowSizeLimit;
 import io.regionstore.storage.row.Slice;
 import java.util.List;
@@ -149,13 +152,22 @@ final class LsmRegionStore implements RegionStore {
   }
 
   @Override
-  public long computeMinTimestampMicros() {
-    return LongStream.concat(
-            sources.memtables().stream().mapToLong(ArenaMemtable::getMinTimestampMicros),
-            listFiles().stream()
-                .flatMap(file -> file.getFamilyTimeRangesList().stream())
-                .mapToLong(FamilyTimeRange::getMinTimestampMicros))
-        .reduce(Long.MAX_VALUE, Math::min);
+  public boolean mayExpireCell(TableSchema schema, long startMicros, long endMicros) {
+    var retention = new Retention(schema, startMicros);
+    long cutoffMicros = endMicros - AgeLimits.findShortestMicros(schema);
+    return sources.memtables().stream()
+            .anyMatch(memtable -> memtable.getMinTimestampMicros() < cutoffMicros)
+        || listFiles().stream()
+            .flatMap(file -> file.getFamilyTimeRangesList().stream())
+            .anyMatch(range -> mayExpireCellInRange(range, retention, endMicros));
+  }
+
+  private static boolean mayExpireCellInRange(
+      FamilyTimeRange range, Retention retention, long endMicros) {
+    RetentionRule rule = retention.findRule(range.getFamilyId());
+    return rule != null
+        && range.getMinTimestampMicros() < endMicros - AgeLimits.findShortestMicros(rule)
+        && !retention.isFamilyExpired(range.getFamilyId(), range.getMaxTimestampMicros());
   }
 
   @Override

@@ -62,8 +62,11 @@ public interface RegionStore {
    */
   long computeMaxExplicitTimestampMicros();
 
-  /** Returns a lower bound on all stored timestamps, or {@code Long.MAX_VALUE}. It does no I/O. */
-  long computeMinTimestampMicros();
+  /**
+   * Returns false only if no age limit of {@code schema} expires a stored cell between {@code
+   * startMicros} and {@code endMicros}. It does no I/O.
+   */
+  boolean mayExpireCell(TableSchema schema, long startMicros, long endMicros);
 
   /**
    * Returns the selected packed cells of a row. The result is empty if there are none. The

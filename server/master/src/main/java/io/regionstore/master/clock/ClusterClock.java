@@ -1,5 +1,6 @@
 package io.regionstore.master.clock;
 
+import io.regionstore.master.store.BootClockSample;
 import io.regionstore.master.store.ClockState;
 import io.regionstore.master.store.MetadataEdit;
 import io.regionstore.master.store.MetadataRows;
@@ -50,9 +51,6 @@ public final class ClusterClock {
   private static final Duration WARNING_INTERVAL = Duration.ofSeconds(30);
   private static final long MAX_SYNCHRONIZED_LAG_MICROS = 1_000_000;
   private static final long STORE_INTERVAL_MICROS = 5_000_000;
-
-  /** How far the time that an operator confirms may be from cluster time. */
-  private static final long MAX_CONFIRMATION_ERROR_MICROS = 5_000_000;
 
   private static final Duration AGE_CHECK_INTERVAL = Duration.ofSeconds(1);
 
@@ -236,6 +234,7 @@ public final class ClusterClock {
                 ? steps.getOffsets().computeRemainingDelayMicros()
                 : 0)
         .setHasMajority(hasMajority())
+        .setChecksExpectedTime(true)
         .addAllUnresponsiveProcessNames(voters.listUnresponsiveNames())
         .build();
   }
@@ -250,6 +249,11 @@ public final class ClusterClock {
     if (hasUnconfirmedStep()) {
       warnings.add(
           "a downtime or step of cluster time is unconfirmed: " + ClusterTimes.CONFIRMATION_ADVICE);
+    }
+    if (steps.hasOnlyPossibleError()) {
+      warnings.add(
+          "the clocks may be behind since a downtime or step, so a jump ahead would extend lifetimes: "
+              + ClusterTimes.CONFIRMATION_ADVICE);
     }
     if (state == State.LOWER_BOUND || (hasSynchronized() && reportedLagMicros > 0)) {
       warnings.add(
@@ -277,11 +281,9 @@ public final class ClusterClock {
                       && maxLagMicros <= MAX_SYNCHRONIZED_LAG_MICROS
                       && isKeptByMajority(voters.computeMedianBounds()),
                   "the time is not confirmed, because " + describeMissingMajority());
-              long errorMicros = offsetMicros - expectedOffsetMicros;
-              StoreException.checkArgument(
-                  expectedTimeMicros == 0 || Math.abs(errorMicros) <= MAX_CONFIRMATION_ERROR_MICROS,
-                  "the time is not confirmed, because cluster time differs from the stated time by %d s: check it again with 'regionstore clock status'"
-                      .formatted(errorMicros / 1_000_000));
+              if (expectedTimeMicros != 0) {
+                ClusterTimes.checkStatedTimeError(offsetMicros - expectedOffsetMicros);
+              }
               steps.confirmSteps();
               return store.update(this::putTimeRows);
             })
@@ -576,14 +578,26 @@ public final class ClusterClock {
         MetadataRows.of(
             steps.toBuilder()
                 .setUptimeMicros(uptimeMicros)
-                .addAllBootClocks(
-                    hasSynchronized()
-                        ? voters.getBootClocks().sampleClocks(nowNanos)
-                        // The next term can then prove the downtime that this one has not counted.
-                        : BootClocks.advanceSamples(
-                            initialState.getBootClocksList(),
-                            uptimeMicros - initialState.getUptimeMicros()))
+                .addAllBootClocks(listBootClockSamples(nowNanos, uptimeMicros))
                 .build()));
+  }
+
+  /**
+   * Returns readings that omit each downtime and suspend that the time omits, so that the next term
+   * can measure it.
+   */
+  private List<BootClockSample> listBootClockSamples(long nowNanos, long uptimeMicros) {
+    if (hasSynchronized() && !isSuspendAwaitingVote()) {
+      return voters.getBootClocks().sampleClocks(nowNanos);
+    }
+    ClockState previous = hasSynchronized() ? store.getState().getClockState() : initialState;
+    return BootClocks.advanceSamples(
+        previous.getBootClocksList(), uptimeMicros - previous.getUptimeMicros());
+  }
+
+  private boolean isSuspendAwaitingVote() {
+    return reportedLagMicros + jumpDetector.measureJumpMicros() > 0
+        && suspendDetector.hasUnconsumedSuspend();
   }
 
   private long getStepDelayMicros() {

@@ -40,6 +40,11 @@ final class LifetimeExtensionTracker {
         .toList();
   }
 
+  /** Returns how far the latest time may be behind. {@code Long.MAX_VALUE} is unbounded. */
+  long getMaxErrorMicros() {
+    return maxErrorMicros;
+  }
+
   /** Records a downtime or suspend that ended at {@code times}, and may have been any longer. */
   void recordDowntime(ClusterTimes times) {
     recordPossibleError(times, Long.MAX_VALUE);

@@ -1,6 +1,7 @@
 package io.regionstore.master.clock;
 
 import io.regionstore.master.term.MasterTerm;
+import io.regionstore.protocol.ClusterTimes;
 
 /**
  * Measures the suspends of the master's machine. They advance its boot clock and not its monotonic
@@ -21,6 +22,12 @@ final class SuspendDetector {
     long suspendMicros = bootClock.minOffsetMicros() - bootClockAtLastStep.maxOffsetMicros();
     bootClockAtLastStep = bootClock;
     return suspendMicros;
+  }
+
+  boolean hasUnconsumedSuspend() {
+    return ClusterTimes.filterForwardStep(
+            readBootClock(term).minOffsetMicros() - bootClockAtLastStep.maxOffsetMicros())
+        > 0;
   }
 
   private static ClockBounds readBootClock(MasterTerm term) {

@@ -74,9 +74,15 @@ final class UnconfirmedSteps {
 
   void confirmAgedSteps(long toleranceMicros) {
     offsets.confirmAgedSteps(toleranceMicros);
-    if (offsets.isEmpty()) {
+    // A small step does not bound the part of a downtime that the clocks omit.
+    if (offsets.isEmpty() && extensions.getMaxErrorMicros() <= toleranceMicros) {
       extensions.confirmTime();
     }
+  }
+
+  /** Returns whether running time has confirmed every step, and the clocks may still be behind. */
+  boolean hasOnlyPossibleError() {
+    return offsets.isEmpty() && extensions.getMaxErrorMicros() > 0;
   }
 
   void confirmSteps() {

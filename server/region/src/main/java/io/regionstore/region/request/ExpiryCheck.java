@@ -14,6 +14,12 @@ import java.util.Arrays;
  * The clocks that report it may be a wrong minority, so such a cell cannot be omitted either.
  */
 final class ExpiryCheck {
+  /**
+   * Scans treat a lag up to this as clock skew, and use cluster time. A region with steady writes
+   * always has a cell that is about to expire, so they would be refused while hosts are down.
+   */
+  private static final long MAX_SKEW_MICROS = 60_000_000;
+
   private ExpiryCheck() {}
 
   /** Reads a row by cluster time. Throws {@code UNAVAILABLE} if the lag changes the result. */
@@ -37,8 +43,13 @@ final class ExpiryCheck {
   /** A page ends at a time budget, so two reads of it are not comparable. */
   static boolean mayScanExpiredCell(RegionStore store, TableSchema schema, ClusterTimes times) {
     return times.reportedLagMicros() > 0
-        && getReportedMicros(times) - store.computeMinTimestampMicros()
-            > AgeLimits.findShortestMicros(schema);
+        && times.reportedLagMicros() > computeScanToleranceMicros(schema)
+        && store.mayExpireCell(schema, times.nowMicros(), getReportedMicros(times));
+  }
+
+  private static long computeScanToleranceMicros(TableSchema schema) {
+    return Math.min(
+        MAX_SKEW_MICROS, AgeLimits.computeToleranceMicros(AgeLimits.findShortestMicros(schema)));
   }
 
   private static long getReportedMicros(ClusterTimes times) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.client.ChangeToken;
 import io.regionstore.client.Retention;
+import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
 import io.regionstore.client.TableChange;
 import io.regionstore.faulttest.simulation.Node;
@@ -139,6 +140,65 @@ class LaggingTimeTest extends ClockScenario {
   }
 
   @Test
+  void suspendWithoutMajorityExtendsNoLifetimeAfterFailover() {
+    setRetention(AGE_LIMIT);
+    restartCluster(Duration.ZERO);
+    script.put("row", "expired");
+    List<Node> runningNodes = stopMajority();
+    script.cluster.getNodes().stream()
+        .filter(node -> !runningNodes.contains(node))
+        .forEach(Node::losePower);
+
+    suspendMachines(ABSENCE);
+    // The master reads the boot clock of a region server only every 20 s.
+    script.simulation.runFor(Duration.ofSeconds(25));
+    killActiveMaster();
+    endLag();
+
+    assertThat(script.get("row")).isEmpty();
+  }
+
+  @Test
+  void smallSkewWithoutMajorityBlocksNoScan() {
+    stopMajority();
+    putLiveCellsAroundCutoff();
+
+    stepClocks(Duration.ofSeconds(2));
+
+    assertThat(script.await(script.table.countRows(Scan.ALL))).isEqualTo(2);
+  }
+
+  @Test
+  void filesWithoutExpiringCellBlockNoScan() {
+    script.await(
+        script.admin.alterTable(
+            TABLE, List.of(new TableChange.AddFamily("unlimited", Retention.KEEP_ALL))));
+    script.await(
+        script.table.mutate(RowMutation.create("row").setCell("unlimited", "q", 1, "old")));
+    script.put("row", "value");
+    script.await(script.admin.flushTable(TABLE));
+    stopMajority();
+
+    stepClocks(ABSENCE);
+
+    assertThat(script.await(script.table.countRows(Scan.ALL))).isEqualTo(1);
+  }
+
+  /** The region's range of timestamps includes those that the lag expires, but no cell has one. */
+  @Test
+  @Tag("expected-failure")
+  void largeSkewWithoutMajorityBlocksScanOfLiveCells() {
+    stopMajority();
+    putLiveCellsAroundCutoff();
+
+    stepClocks(Duration.ofMinutes(2));
+
+    assertThat(
+            script.simulation.awaitFailure(script.table.countRows(Scan.ALL), Duration.ofMinutes(5)))
+        .hasMessageContaining("may have expired");
+  }
+
+  @Test
   @Tag("expected-failure")
   void changePositionIsBehindWithoutMajority() {
     setRetention(Retention.KEEP_ALL);
@@ -165,6 +225,12 @@ class LaggingTimeTest extends ClockScenario {
 
     assertThat(script.await(incrementCounter("row"))).isEqualTo(2);
     assertThat(script.await(script.admin.getClockStatus()).isConfirmed()).isTrue();
+  }
+
+  private void putLiveCellsAroundCutoff() {
+    setRetention(Retention.expireOnAll(Retention.keepVersions(1), AGE_LIMIT));
+    putCounter(/* timestampMicros= */ 1, "old");
+    script.put("row", "value");
   }
 
   private void startLag(Lag lag) {

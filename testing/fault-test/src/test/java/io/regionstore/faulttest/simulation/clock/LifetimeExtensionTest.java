@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.client.Retention;
 import io.regionstore.client.TableChange;
+import io.regionstore.faulttest.simulation.Node;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -43,6 +44,25 @@ class LifetimeExtensionTest extends ClockScenario {
 
     script.simulation.runFor(MAX_AGE.minusSeconds(25));
     assertThat(script.scanValues(TABLE)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BOOT_BEHIND", "BOOT_AT_SAVED_TIME", "RESUME_BEHIND"})
+  void putKeepsItsLifetimeAcrossCorrectionAfterStepDelay(ClockError error) {
+    startError(error);
+    script.simulation.runFor(STEP_DELAY.plusSeconds(10));
+    assertThat(script.await(script.admin.getClockStatus()).isConfirmed()).isTrue();
+    killActiveMaster();
+    List<String> warnings = script.await(script.admin.checkCluster()).warnings();
+    script.put("row", "value");
+
+    stepClocks(CLOCK_ERROR);
+    confirmClock();
+    compactTable();
+
+    assertThat(script.scanValues(TABLE)).containsExactly("value");
+    assertThat(warnings).anyMatch(warning -> warning.contains("regionstore clock confirm"));
+    assertThat(script.await(script.admin.checkCluster()).warnings()).isEmpty();
   }
 
   @Test
@@ -112,6 +132,22 @@ class LifetimeExtensionTest extends ClockScenario {
     script.put("row", "expired");
 
     stepClocks(Duration.ofHours(8));
+
+    assertThat(script.get("row")).contains("expired");
+  }
+
+  /** The cluster observes the same as for a correction during a reboot of the other hosts. */
+  @Test
+  @Tag("expected-failure")
+  void putExpiresLateWhenOneHostPausesWhileOthersAreOff() {
+    setRetention(Retention.keepFor(MAX_AGE));
+    restartCluster(Duration.ZERO);
+    script.put("row", "expired");
+    script.simulation.runFor(Duration.ofSeconds(6));
+
+    script.cluster.getNodes().getFirst().getProcess().kill();
+    script.cluster.getNodes().stream().skip(1).forEach(Node::losePower);
+    startCluster(Duration.ofHours(8));
 
     assertThat(script.get("row")).contains("expired");
   }
