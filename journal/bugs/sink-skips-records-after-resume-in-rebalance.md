@@ -8,15 +8,22 @@ A pause or resume wakes the consumer, so the commit of a revocation throws. Conn
 
 ## Fix
 
-No poll that contains a rebalance returns records: `close` and `open` pause every assigned partition until the next `put`. Pausing only in `open`, as the tester tried, misses a cooperative revocation, after which the retained partitions deliver and `open` is not called.
-The task remembers the partitions that it has paused, and `put` resumes them, because a wake-up can also make Connect skip `open`.
+Every revocation requests a commit. If `preCommit` then comes before the next `put`, the poll has failed, and the task rewinds each assigned partition to the offset that Connect has delivered.
+Connect takes a rewind for a commit, so the task keeps returning its own offset for such a partition, also after its revocation.
+
+## Failed attempts
+
+The first fix paused every partition from `close` or `open` until the next `put`. Another independent model tester broke it twice:
+
+- While a connector is being paused, `context.pause` leaves the consumer alone. With `group.protocol=consumer`, 5 records were lost in each of two runs.
+- The pause ended only at the next `put`. After a resume of an idle connector, that took 51 s, against 2 s in 0.4.0.
 
 A check for gaps in the offsets was rejected: compacted topics, transactions and filters all leave gaps.
 
 ## Cost
 
-An idle task polls every 50 ms instead of once per commit interval, and consumption resumes up to 50 ms after a rebalance. The throughput was not measured again.
+An idle task polls every 50 ms instead of once per commit interval, and each revocation adds a commit. The throughput was not measured again.
 
 ## Tests
 
-`SinkTaskTest#pausesAllPartitionsFromRebalanceUntilNextPut` and `#resumesReassignedPartitionAfterBufferDrainsDuringRebalance`.
+`SinkTaskTest#rewindsAssignedPartitionsIfNoPutFollowsRevocation`, `#rewindsNoPartitionIfPutFollowsRevocation` and `#resumesReassignedPartitionAfterBufferDrainsDuringRebalance`.

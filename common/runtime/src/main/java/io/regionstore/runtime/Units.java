@@ -61,6 +61,11 @@ public final class Units {
             "a duration such as 250ms, 60s, 10m, 12h or 100d"));
   }
 
+  /** Releases up to 0.4.0 stored settings in which {@code M} means the same as {@code m}. */
+  public static String normalizeStoredText(String text) {
+    return MONTHS.matcher(text).matches() ? text.toLowerCase(Locale.ROOT) : text;
+  }
+
   public static Duration parsePositiveDuration(String text) {
     Duration duration = parseDuration(text);
     if (duration.isZero()) {

@@ -9,6 +9,7 @@ import java.math.MathContext;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import org.apache.kafka.connect.data.SchemaAndValue;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -24,7 +25,16 @@ final class AlteredNumbers {
   /** A long and a double both hold every number of this length that has no exponent. */
   private static final int MAX_EXACT_LENGTH = 15;
 
+  /** The digits that identify any double. */
+  private static final int MAX_DOUBLE_PRECISION = 17;
+
   private final Map<Number, String> literalsByConvertedValue = new HashMap<>();
+
+  /**
+   * The literals that are either exact decimals, or doubles whose printer has not rounded the last
+   * digit correctly, as RapidJSON may. Their own digits are right in both cases.
+   */
+  private final Map<Double, BigDecimal> decimalsByConvertedValue = new HashMap<>();
 
   AlteredNumbers(SinkRecord record) {
     ConsumedRecords.findConsumedRecord(record)
@@ -53,6 +63,25 @@ final class AlteredNumbers {
     }
   }
 
+  /** Returns {@code field}, with the record's own digits if it is a decimal of up to 17 digits. */
+  SchemaAndValue restoreDigits(SchemaAndValue field) {
+    return field.value() instanceof Double value && decimalsByConvertedValue.containsKey(value)
+        ? new SchemaAndValue(field.schema(), decimalsByConvertedValue.get(value))
+        : field;
+  }
+
+  private void addInexactDecimal(String literal) {
+    double converted = Double.parseDouble(literal);
+    if (Double.isFinite(converted) && Math.abs(converted) >= Double.MIN_NORMAL) {
+      BigDecimal decimal = new BigDecimal(literal).stripTrailingZeros();
+      if (decimal.precision() <= MAX_DOUBLE_PRECISION) {
+        decimalsByConvertedValue.put(converted, decimal);
+        return;
+      }
+    }
+    literalsByConvertedValue.put(converted, literal);
+  }
+
   private void addLiterals(byte @Nullable [] bytes) {
     if (bytes == null || !mayHaveAlteredNumber(bytes)) {
       return;
@@ -63,7 +92,7 @@ final class AlteredNumbers {
             && parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
           literalsByConvertedValue.put(parser.getBigIntegerValue().longValue(), parser.getText());
         } else if (token == JsonToken.VALUE_NUMBER_FLOAT && !fitsDouble(parser.getText())) {
-          literalsByConvertedValue.put(Double.valueOf(parser.getText()), parser.getText());
+          addInexactDecimal(parser.getText());
         }
       }
     } catch (IOException notJson) {

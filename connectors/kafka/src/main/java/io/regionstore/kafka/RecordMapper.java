@@ -58,7 +58,7 @@ final class RecordMapper {
     }
     var alteredNumbers = new AlteredNumbers(record);
     keyFields.forEach(field -> alteredNumbers.checkValue(field.findValue(record).value()));
-    var mutation = RowMutation.create(createKey(record));
+    var mutation = RowMutation.create(createKey(record, alteredNumbers));
     long timestampMicros = timestampField.extractMicros(record);
     boolean hasCell = false;
     for (ColumnMapping column : columns) {
@@ -108,16 +108,19 @@ final class RecordMapper {
     }
     alteredNumbers.checkValue(field.value());
     mutation.setCell(
-        family, qualifier.getBytes(UTF_8), timestampMicros, encoder.encodeValue(field));
+        family,
+        qualifier.getBytes(UTF_8),
+        timestampMicros,
+        encoder.encodeValue(alteredNumbers.restoreDigits(field)));
     return true;
   }
 
   /** Only the last part may hold the separator, so that no two keys collide. */
-  private byte[] createKey(SinkRecord record) {
+  private byte[] createKey(SinkRecord record, AlteredNumbers alteredNumbers) {
     var key = new ByteArrayOutputStream();
     for (int index = 0; index < keyFields.size(); index++) {
       RecordField field = keyFields.get(index);
-      byte[] part = encoder.encodeValue(field.getValue(record));
+      byte[] part = encoder.encodeValue(alteredNumbers.restoreDigits(field.getValue(record)));
       if (part.length == 0) {
         throw new DataException("the key field '%s' is empty".formatted(field.name()));
       }

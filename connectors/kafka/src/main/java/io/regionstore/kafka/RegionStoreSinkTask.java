@@ -45,8 +45,21 @@ public final class RegionStoreSinkTask extends SinkTask {
    */
   private final Set<TopicPartition> closedPartitions = new HashSet<>();
 
+  /**
+   * The last committable offset of each partition that was rewound since {@link #open}. Connect
+   * takes a rewind for a commit, and commits its offset unless {@link #preCommit} returns another.
+   */
+  private final Map<TopicPartition, OffsetAndMetadata> offsetsOfRewoundPartitions = new HashMap<>();
+
   private @Nullable Session session;
   private final Set<TopicPartition> pausedPartitions = new HashSet<>();
+
+  /**
+   * True from {@link #close} until the next {@link #put}. Connect discards the records of a poll in
+   * which the connector was paused or resumed during the commit of a revocation, although the
+   * consumer's position has passed them. It then calls {@link #preCommit} instead of {@code put}.
+   */
+  private boolean mayHaveDiscardedRecords;
 
   @Override
   public String version() {
@@ -72,13 +85,14 @@ public final class RegionStoreSinkTask extends SinkTask {
   @Override
   public void open(Collection<TopicPartition> partitions) {
     partitions.forEach(closedPartitions::remove);
-    pausePartitions();
+    partitions.forEach(offsetsOfRewoundPartitions::remove);
   }
 
   @Override
   public void put(Collection<SinkRecord> records) {
     Session session = requireNonNull(this.session);
     WriteBuffer buffer = session.buffer;
+    mayHaveDiscardedRecords = false;
     for (SinkRecord record : records) {
       try {
         buffer.addRow(record, session.mapper.createMutation(record));
@@ -114,11 +128,22 @@ public final class RegionStoreSinkTask extends SinkTask {
     limitNextPoll();
     var offsets = new HashMap<>(deliveredOffsets);
     offsets.keySet().removeAll(closedPartitions);
+    if (mayHaveDiscardedRecords) {
+      offsets.forEach((partition, delivered) -> context.offset(partition, delivered.offset()));
+      offsetsOfRewoundPartitions.putAll(offsets);
+    }
     offsets.replaceAll(
         (partition, delivered) ->
             new OffsetAndMetadata(
                 Math.min(
                     delivered.offset(), pendingOffsets.getOrDefault(partition, Long.MAX_VALUE))));
+    offsets.forEach(offsetsOfRewoundPartitions::replace);
+    offsetsOfRewoundPartitions.forEach(
+        (partition, offset) -> {
+          if (deliveredOffsets.containsKey(partition)) {
+            offsets.put(partition, offset);
+          }
+        });
     return offsets;
   }
 
@@ -129,7 +154,14 @@ public final class RegionStoreSinkTask extends SinkTask {
     closedPartitions.addAll(revokedPartitions);
     session.buffer.revokePartitions(revokedPartitions);
     session.deadLetters.revokePartitions(revokedPartitions);
-    pausePartitions();
+    if (mayHaveDiscardedRecords) {
+      // The commit of this revocation has requested rewinds, which would fail. Null cancels them.
+      var canceledOffsets = new HashMap<TopicPartition, Long>();
+      revokedPartitions.forEach(partition -> canceledOffsets.put(partition, null));
+      context.offset(canceledOffsets);
+    }
+    mayHaveDiscardedRecords = true;
+    context.requestCommit();
   }
 
   @Override
@@ -139,16 +171,10 @@ public final class RegionStoreSinkTask extends SinkTask {
     }
   }
 
-  /**
-   * Pauses every partition until the next {@link #put}. Connect discards the records of a poll in
-   * which a rebalance has failed, as it does when the connector is paused or resumed during the
-   * commit of a revocation. So no poll that contains a rebalance may return records.
-   */
   private void pausePartitions() {
     Set<TopicPartition> assignment = context.assignment();
     pausedPartitions.addAll(assignment);
     context.pause(assignment.toArray(TopicPartition[]::new));
-    limitNextPoll();
   }
 
   /** A partition that is not assigned stays in the set, since Connect pauses it on its return. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.regionstore.client.RowMutation;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -99,6 +100,18 @@ class RecordMapperTest {
     assertThat(mapper.createMutation(parseRecord(json.replace('\'', '"'))).getKey())
         .asString(UTF_8)
         .isEqualTo("van-7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"17.403963721629258", "1234567890123456.7"})
+  void keepsDigitsOfDecimalThatMayBeDouble(String literal) {
+    var mapper = new RecordMapper(createConfig(Map.of(SinkConfig.KEY_FIELDS, "id")));
+
+    RowMutation mutation =
+        mapper.createMutation(parseRecord("{\"id\":%1$s,\"v\":%1$s}".formatted(literal)));
+
+    assertThat(mutation.getKey()).asString(UTF_8).isEqualTo(literal);
+    assertThat(mutation.takeSnapshot().packedMutations()).asString(UTF_8).contains(literal);
   }
 
   @Test

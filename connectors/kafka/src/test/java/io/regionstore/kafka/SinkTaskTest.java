@@ -16,6 +16,7 @@ import io.regionstore.rpc.LocalPorts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +53,8 @@ class SinkTaskTest {
   private final Set<TopicPartition> pausedPartitions = new HashSet<>();
   private final Map<String, String> properties = Readings.createProperties(cluster, NAME);
   private Set<TopicPartition> assignedPartitions = Set.of(PARTITION);
-  private boolean hasPollTimeout;
+  private final Map<TopicPartition, Long> rewindOffsets = new HashMap<>();
+  private boolean isCommitRequested;
   private ErrantRecordReporter reporter;
 
   @BeforeAll
@@ -151,24 +153,30 @@ class SinkTaskTest {
 
   /** Connect discards the records of a poll in which the commit of a revocation was woken up. */
   @Test
-  void pausesAllPartitionsFromRebalanceUntilNextPut() {
+  void rewindsAssignedPartitionsIfNoPutFollowsRevocation() {
     var otherPartition = new TopicPartition(NAME, 1);
-    assignedPartitions = Set.of(PARTITION, otherPartition);
+    startTaskWithDeadLetters((record, error) -> new CompletableFuture<>());
+    task.put(List.of(createRecord(PARTITION, 4, "", TIME_MILLIS, 1)));
+    task.close(List.of(otherPartition));
+    assertThat(isCommitRequested).isTrue();
+    assertThat(pausedPartitions).isEmpty();
+
+    assertThat(getCommittableOffset(7)).isEqualTo(4);
+    assertThat(rewindOffsets).isEqualTo(Map.of(PARTITION, 7L));
+
+    task.close(List.of(PARTITION));
+    assertThat(rewindOffsets).containsEntry(PARTITION, null);
+    assertThat(getCommittableOffset(7)).as("the commit at the stop").isEqualTo(4);
+  }
+
+  @Test
+  void rewindsNoPartitionIfPutFollowsRevocation() {
     startTask();
+    task.close(List.of(new TopicPartition(NAME, 1)));
+    task.put(List.of());
 
-    for (Runnable callback :
-        List.<Runnable>of(
-            () -> task.close(List.of(otherPartition)), () -> task.open(List.of(otherPartition)))) {
-      hasPollTimeout = false;
-      callback.run();
-      assertThat(pausedPartitions).isEqualTo(assignedPartitions);
-      assertThat(hasPollTimeout).isTrue();
-
-      hasPollTimeout = false;
-      task.put(List.of());
-      assertThat(pausedPartitions).isEmpty();
-      assertThat(hasPollTimeout).isTrue();
-    }
+    assertThat(getCommittableOffset(7)).isEqualTo(7);
+    assertThat(rewindOffsets).isEmpty();
   }
 
   @ParameterizedTest
@@ -410,9 +418,7 @@ class SinkTaskTest {
     }
 
     @Override
-    public void timeout(long timeoutMillis) {
-      hasPollTimeout = true;
-    }
+    public void timeout(long timeoutMillis) {}
 
     @Override
     public ErrantRecordReporter errantRecordReporter() {
@@ -420,16 +426,18 @@ class SinkTaskTest {
     }
 
     @Override
-    public void requestCommit() {}
+    public void requestCommit() {
+      isCommitRequested = true;
+    }
 
     @Override
     public void offset(Map<TopicPartition, Long> offsets) {
-      throw new UnsupportedOperationException();
+      rewindOffsets.putAll(offsets);
     }
 
     @Override
     public void offset(TopicPartition partition, long offset) {
-      throw new UnsupportedOperationException();
+      rewindOffsets.put(partition, offset);
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.regionstore.region.core.RegionSettings;
 import io.regionstore.runtime.Setting;
 import io.regionstore.runtime.Settings;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.runtime.Units;
 import io.regionstore.storage.StorageSettings;
 import java.util.List;
 import java.util.Map;
@@ -88,7 +89,8 @@ final class LiveSettings implements SettingTarget {
   public void applyValues(Map<String, String> textsByKey) {
     var values = new TreeMap<>(fileSettings.values());
     textsByKey.forEach(
-        (key, text) -> {
+        (key, storedText) -> {
+          String text = Units.normalizeStoredText(storedText);
           try {
             checkValue(key, text);
             values.put(key, text);

@@ -52,6 +52,13 @@ class LiveSettingsTest {
   }
 
   @Test
+  void appliesDurationThatEarlierReleaseStoredWithUppercaseMinutes() {
+    settings.applyValues(Map.of("file-service.repair-delay", "90M"));
+
+    assertThat(settings.createView().values()).containsEntry("file-service.repair-delay", "90m");
+  }
+
+  @Test
   void ignoresKeysAndValuesOfAnotherRelease() {
     settings.applyValues(Map.of("later.key", "1", RATE_KEY, "auto", "region.split-load", "7"));
 
