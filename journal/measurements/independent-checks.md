@@ -219,7 +219,7 @@ The 250,000 acknowledged operations, 2,117 splits, 40 million audited rows and 3
 
 ## The check before release 0.3.0
 
-Models that wrote none of the code checked commit `a20ef78e` on one machine, and others then checked the fixes. The bugs that they found are fixed, or are [known issues](../../docs/known-issues.md).
+Models that wrote none of the code checked commit `a20ef78e` on one machine, and others then checked the fixes. The bugs that they found are fixed, or are [known issues](../../README.md#known-issues).
 **Every such check so far has found new bugs.** This one found 16, among them expired cells that returned, revocations that wrongly succeeded, and steps for reverting an upgrade that lost tables.
 
 | check | result |

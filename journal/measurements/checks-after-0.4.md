@@ -1,0 +1,58 @@
+# Independent checks of the fixes after 0.4.0
+
+Models that wrote none of the fixes checked them on real processes, each for about 30 minutes. All shared one overloaded machine, so their durations mean little.
+Each bug that they found has an entry in [bugs/](../README.md#bugs). The fixes of those bugs had a rerun of the tester's script, but no further tester.
+
+## Not measured
+
+- The main job's rate, and whether its files per region level off.
+- The cost of the wall-clock reading in each request, of the full reread in each backup, and of the replica's new page window.
+- In 3 of 8 runs of `fault-test recovery` with a killed region server, no region went to a follower. The longest stalls were 839 and 792 ms, against 408 and 490 ms for 0.4.0. The medians were equal within noise, and the cause is unknown.
+
+## Untried leads
+
+These come from reading the code. None was reproduced.
+
+### Storage and loads
+
+- A region server of 0.4.0 discards the summary of earlier loads first, so a load from before the end of a rolling upgrade can apply twice.
+- A first `import --bulk --load-id` whose own retry follows an unknown outcome reports those rows as skipped.
+- A change stream that is enabled between two regions of one load file leaves that file half applied.
+- A split gives each spanning range delete the split key as a bound. Thousands of them with a key of 4 KiB can exceed a commit.
+- If the second commit of a merge fails, the merge reports a failure although it has taken effect.
+- `check` does not verify that change files exist.
+- An aggregate with 199,000 buckets and a long series prefix exceeds the message limit.
+
+### Clocks
+
+- Replicas, restores in another cluster, and a standby of 0.4.0 that takes over all lack the lifetime extensions, so those cells expire early.
+- All virtual machines pause under a confirmed time, and their wall clocks catch up only later. The puts in between get no extension.
+- One paused host beside a majority that boots behind, or a boot within 1 s of the stored time, starts no period of a possible error.
+- A slewed correction adds an extension each second, and beyond 32 the smallest is dropped.
+- With a power-off every night and no confirmation, expired cells accumulate on the disks.
+- `node check-stop` ignores the clock majority.
+
+### Backups and replication
+
+- A checksum record that arrives late from an ended job, together with a late deletion of `prune`, can remove a reused copy.
+- A reader's lock that fails once protects nothing for the whole restore. `prune` misses a restore that starts during its wait for a dead reader.
+- A copy of a cluster resumes an unfinished job with the same id, and takes the original's lock for its own.
+- A backup to a directory does not sync the parent of the cluster's file directory.
+- `createTable` and `cloneSnapshot` can repeat after 512 drops within one call.
+- A promotion between interleaved retention versions of a merged region is not refused if the source runs 0.4.0, or at the second replica of a chain.
+- A replica that keeps dropped families beside new ones can exceed 256 families, which the next replica of a chain rejects.
+
+### Masters and the file service
+
+- A background change of a schema, as by a replica or a restore, lets a cut-off master fence servers.
+- The limit on an activation doubles up to 640 s, also for a master that reaches no file server.
+- A standby samples five region servers for its readiness, which may all be in one rack.
+- A process that outlives a restore of the coordinators has passed the restart check already.
+- `check` has no warning for files that stay under-replicated because their new layout does not fit.
+
+### Clients and the gateway
+
+- A Spark job pins no table id, so a read across a drop and a new table of that name has rows of both.
+- A scan keeps a failed prefetch, so it can fail for an outage that has ended.
+- Under a byte limit, a large get delays small ones.
+- A client with any right can hold the gateway's memory pools over many connections.
