@@ -124,6 +124,7 @@ One entry per design decision: the problem, the options and their numbers.
 | [template-codec](decisions/template-codec.md) | A codec for rows that resemble their predecessors |
 | [test-runner](decisions/test-runner.md) | Parallel test jobs, cheaper schedules, and the causes of flaky runs |
 | [throughput-mode](decisions/throughput-mode.md) | Fewer commits and wake-ups under heavy writes |
+| [time-interval](decisions/time-interval.md) | Unconfirmed time has no irreversible effect |
 | [timestamp-units](decisions/timestamp-units.md) | Timestamps in a wrong unit |
 | [unpacking](decisions/unpacking.md) | When to rewrite a packed file |
 | [warm-starts](decisions/warm-starts.md) | Warm starts |
@@ -139,6 +140,7 @@ Benchmark runs, soaks and independent checks.
 | entry | subject |
 | --- | --- |
 | [baseline](measurements/baseline.md) | The first complete run, with which later measurements are compared |
+| [checks-after-0.4](measurements/checks-after-0.4.md) | The independent checks of the fixes after 0.4.0, and the leads that nobody has tried |
 | [checks-of-0.2](measurements/checks-of-0.2.md) | The results of all independent checks before release 0.2.0 |
 | [checks-of-0.4](measurements/checks-of-0.4.md) | Independent checks of 0.4.0: upgrades, outside APIs, bulk load and promises |
 | [clock-regression-search](measurements/clock-regression-search.md) | A search for clock errors that are harmless only in 0.3.0 |
@@ -183,39 +185,76 @@ Benchmark runs, soaks and independent checks.
 One entry per bug: its trigger, its cause and the fix.
 
 - [After a power loss, one absent process stops service until an operator acts](bugs/absent-process-stops-service-after-power-loss.md)
+- [Admitted schemas filled the master's heap, and the cluster did not start again](bugs/admitted-schemas-fill-master-heap.md)
+- [`max-age=6M` is six minutes](bugs/age-limit-in-months-is-minutes.md)
+- [An aggregate of a wide row got every region server declared dead](bugs/aggregate-of-wide-row-gets-server-declared-dead.md)
+- [An aggregate reader ends without most of its groups](bugs/aggregate-reader-skips-groups-after-timeout.md)
+- [`table alter` printed another command's undo snapshot](bugs/alter-prints-undo-snapshot-of-other-command.md)
 - [Ambiguous clock errors lose cells](bugs/ambiguous-clock-errors.md)
 - [The results of appends stayed on disk in an idle region](bugs/append-results-stay-on-disk.md)
 - [The audit log omitted denied requests](bugs/audit-log-omits-denials.md)
+- [The audit log omitted `node check-stop` and some denied commands](bugs/audit-log-omits-denied-commands.md)
 - [An automatic merge removes a boundary just after a split has succeeded at it](bugs/automatic-merge-undoes-requested-split.md)
 - [A write's backoff outlasts a range delete's lock](bugs/backoff-outlasts-range-lock.md)
 - [Backup and restore fail on a healthy link of 8 Mbit/s](bugs/backup-fails-on-slow-link.md)
+- [A backup reused a corrupt object, and prune removed the last intact backup](bugs/backup-reuses-object-that-is-corrupt-under-its-etag.md)
+- [A backup reused an object that the store could not read](bugs/backup-reuses-unreadable-object.md)
 - [A verified backup with a boundary of 4,097 bytes did not restore](bugs/backup-with-long-boundary-does-not-restore.md)
 - [One unreadable log page kept a coordinator out of the quorum](bugs/bad-sector-keeps-coordinator-out-of-quorum.md)
 - [A follower that is blocked in a write to a dead leader joins no election](bugs/blocked-follower-joins-no-election.md)
+- [A bulk import failed on cells that later records replace](bugs/bulk-import-rejects-replaced-cells.md)
 - [A bulk writer's timed-out mutation overwrites a later acknowledged one](bugs/bulk-writer-reorders-row-after-unknown-outcome.md)
+- [Under a rate limit, `import` and Spark fail, and the Kafka sink resends](bugs/bulk-writers-fail-under-rate-limit.md)
+- [A server dies of SIGILL with the ahead-of-time cache of another CPU](bugs/cache-of-other-cpu-crashes-server.md)
 - [The recording of the ahead-of-time cache failed on busy CPUs](bugs/cache-training-fails-on-busy-cpus.md)
+- [The last replica of a chain diverges after a change of a version limit](bugs/chained-replica-diverges-after-rule-change.md)
+- [The last replica of a chain reports missing writes as complete](bugs/chained-replica-ignores-first-hop.md)
+- [With a change stream, the metadata grew with the square of the splits](bugs/change-files-grow-with-square-of-splits.md)
+- [Stalled change consumers ended the gateway, and a catch-up failed partitions](bugs/change-pages-escape-gateway-memory.md)
+- [A change reader skips changes after `completeOnTimeout`](bugs/change-reader-skips-changes-after-timeout.md)
+- [After a move, flushed changes cannot be read without a quorum](bugs/change-reads-fail-without-quorum.md)
+- [With a change stream, a crashed server's regions stayed offline on full disks](bugs/change-stream-doubles-spill.md)
+- [A request for a change token fails after its table or stream was replaced](bugs/change-token-request-fails-after-stream-is-replaced.md)
+- [A change with millions of cells exhausted the gateway's heap](bugs/change-with-many-cells-exhausts-gateway-heap.md)
+- [Changes expire at once if half of the hosts start late](bugs/changes-expire-without-clock-majority.md)
+- [The changes of a table with few writes never expire](bugs/changes-of-quiet-table-never-expire.md)
+- [After a power loss, the token of `changes` is ahead of its output file](bugs/changes-token-outlives-output-file.md)
+- [`changes` stores a token past changes that are still in a pipe](bugs/changes-token-passes-unread-changes.md)
 - [`check` forgot a region's unserved time at each new owner](bugs/check-forgets-unserved-time.md)
 - [Without a write quorum, `check` hung and the master ran out of heap](bugs/check-hangs-without-write-quorum.md)
 - [`check` is ok while an upgraded cluster waits for absent hosts](bugs/check-is-ok-while-cluster-waits-for-clocks.md)
+- [`check` is silent while puts wait for a clock majority](bugs/check-is-silent-without-clock-majority.md)
 - [`check` passed while a log segment had no copy, or a referenced file was not sealed](bugs/check-misses-lost-segments-and-unsealed-files.md)
+- [`check` is ok after a failover, and beside an open segment without a copy](bugs/check-misses-unserved-region-and-open-segment.md)
 - [After two file servers were declared lost, `check` named neither](bugs/check-names-no-declared-file-server.md)
 - [`check` named every file server as a source of an unavailable file](bugs/check-names-servers-without-the-file.md)
 - [`check` misses a lost quorum if the coordinators still run](bugs/check-omits-lost-quorum-of-running-coordinators.md)
 - [`check` reports 0 under-replicated files without counting](bugs/check-reports-zero-without-counting.md)
 - [An open client never finds the owner after a cluster returns to a copy of its directories](bugs/client-never-finds-owner-after-rollback.md)
+- [Clients and commands never leave a server whose certificate has expired](bugs/client-never-leaves-server-with-expired-certificate.md)
 - [A new client of a 0.2.0 copy overwrites rows of the upgraded original](bugs/client-of-old-copy-writes-to-upgraded-original.md)
 - [A client of an upgraded copy overwrites rows of the original](bugs/client-of-upgraded-copy-writes-to-original.md)
+- [A client without any right filled a gateway's memory](bugs/client-without-rights-fills-gateway-memory.md)
+- [A clock error confirms itself, and erases rows](bugs/clock-error-confirms-itself.md)
 - [A clock jump of 20 s erases every cell with an age limit](bugs/clock-jump-erases-cells.md)
 - [A corrected clock jump merges protected split keys](bugs/clock-jump-merges-split-keys.md)
 - [After a clock steps back, a millisecond table merges versions](bugs/clock-step-back-merges-versions.md)
 - [Clones of a large table made the masters fail over repeatedly](bugs/clones-fill-master-heap.md)
 - [A start replaced the authorities of an existing cluster](bugs/cluster-start-replaces-authorities.md)
+- [`cluster stop` succeeds without stopping, after a rename](bugs/cluster-stop-misses-renamed-cluster.md)
 - [Recurring commit delays keep a region server alive that cannot call the coordinators](bugs/commit-delays-hide-isolated-server.md)
+- [`--start-time 20260922` is read as microseconds](bugs/compact-date-is-read-as-microseconds.md)
 - [After a restart and a rule change, a compaction returns an expired version](bugs/compaction-after-restart-returns-expired-version.md)
 - [`table compact` succeeds without compacting a region that moves and returns](bugs/compaction-is-skipped-when-a-region-moves-and-returns.md)
+- [Concurrent aggregates exhausted the gateway's heap](bugs/concurrent-aggregates-exhaust-gateway-heap.md)
+- [Eight backup jobs ended every master](bugs/concurrent-backup-jobs-exhaust-master-heap.md)
+- [Concurrent loads ended a region server with many shards](bugs/concurrent-loads-exhaust-heap.md)
+- [Two concurrent `replication create` calls leave a replica that never follows](bugs/concurrent-replication-create-breaks-replica.md)
 - [Concurrent restores fail on a healthy cluster](bugs/concurrent-restores-time-out.md)
+- [`clock confirm` confirms a time that it has not shown](bugs/confirmation-applies-to-unseen-time.md)
 - [Congested file servers get healthy region servers fenced](bugs/congestion-gets-healthy-servers-fenced.md)
 - [The console says Healthy while the metadata limit rejects writes](bugs/console-is-healthy-at-metadata-limit.md)
+- [The console showed wrong counts, a false forecast and no splits after a failover](bugs/console-shows-wrong-figures.md)
 - [The console omits events, and shows wrong rates, counts and latencies](bugs/console-states-untrue-things.md)
 - [After a briefly full disk, coordinators lose all later transactions at their next restart](bugs/coordinator-appends-behind-a-partial-record.md)
 - [A coordinator on a copied directory voted beside its original](bugs/coordinator-copy-votes-beside-its-original.md)
@@ -223,6 +262,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A restarted coordinator counts an unsynced record as logged, and a power loss removes it](bugs/coordinator-never-syncs-its-previous-log.md)
 - [After one failed fsync, a coordinator lacks records, and all replicas of their files are deleted](bugs/coordinator-rejoins-with-unlogged-transactions.md)
 - [After one corrupt page or bit, a coordinator serves a tree that lacks records](bugs/coordinator-serves-a-diverged-tree.md)
+- [A copy of a replica's cluster reports to the source as the replica](bugs/copy-of-replica-cluster-reports-to-source.md)
 - [A copy of a cluster waited for the original's processes](bugs/copy-waits-for-processes-of-original.md)
 - [The correction of a clock jump backdates an earlier rule change](bugs/corrected-clock-jump-reverts-earlier-expiry.md)
 - [A corrected step back rejects increments of expired counters](bugs/corrected-step-back-rejects-increments.md)
@@ -230,24 +270,37 @@ One entry per bug: its trigger, its cause and the fix.
 - [A conditional write with a costly filter times out while its row is being written](bugs/costly-condition-starves-on-busy-row.md)
 - [A declaration during another coordinator's copy left no quorum](bugs/declaration-during-copy-leaves-no-quorum.md)
 - [A delayed `DropRowRange` deleted rows that were written after its repetition](bugs/delayed-gateway-call-deletes-later-writes.md)
+- [A delayed prune deleted the files of a later, verified backup](bugs/delayed-prune-deletes-files-of-later-backup.md)
 - [After a restart, deleting the newest version returns an expired one](bugs/delete-after-restart-returns-expired-version.md)
 - [A denied undrop, clone or snapshot drop said that the snapshot did not exist](bugs/denial-reported-as-missing-snapshot.md)
+- [A deposed master fences every healthy region server](bugs/deposed-master-fences-healthy-servers.md)
 - [A deposed server's lookup makes valid writes fail as invalid](bugs/deposed-server-lookup-reports-existing-family-as-unknown.md)
+- [A replica that differs under valid page checksums is never replaced](bugs/differing-replica-is-never-replaced.md)
+- [A discarded stream stays on the disks if the stream is enabled again at once](bugs/discarded-stream-stays-after-reenabling.md)
 - [A diverged leader replaced the data of the other coordinators](bugs/diverged-coordinator-keeps-its-data.md)
 - [A drain moved a serving region to a target that could not read its files](bugs/drain-moves-region-away-from-its-files.md)
 - [The drain of a partitioned server never ended](bugs/drain-of-partitioned-server-never-ends.md)
+- [`table drop --purge` asks nothing if its output is piped](bugs/drop-does-not-ask-if-output-is-piped.md)
 - [Two processes with one name count as one](bugs/duplicate-names-hide-a-process.md)
+- [An earlier `end_time` moved a change token back](bugs/earlier-end-time-moves-change-token-back.md)
 - [Three file servers returned to earlier journal disks together, and left a table unreadable](bugs/earlier-journals-return-unchecked.md)
+- [`delete-range --end ''` deletes to the end of the table](bugs/empty-bound-deletes-to-end-of-table.md)
 - [One start of the coordinators on empty directories deleted all replicas](bugs/empty-coordinators-delete-replicas.md)
 - [A value that a table and its clone had both erased stayed on disk](bugs/erasure-misses-file-shared-with-clone.md)
 - [A gateway that had exited blocked changes of rights](bugs/exited-gateway-blocks-changes-of-rights.md)
 - [The gateway retries an expired drop, and drops the recreated table](bugs/expired-drop-deletes-recreated-table.md)
+- [A grant that has timed out restores a revoked right](bugs/expired-grant-restores-revoked-right.md)
+- [`export` continues on a full disk, and hides the cause](bugs/export-continues-on-full-disk.md)
 - [A revocation ignored a duplicate gateway whose refresh had failed](bugs/failed-refresh-hides-a-duplicate-gateway.md)
 - [A failed start kept its raised process counts](bugs/failed-start-keeps-process-counts.md)
+- [A failing recording of the cache delays every start by 5 minutes](bugs/failing-cache-recording-delays-every-start.md)
+- [The fault test could accept a diverged coordinator](bugs/fault-test-accepts-diverged-coordinator.md)
+- [A fenced server definitely denied a right that had been granted](bugs/fenced-server-denies-granted-right.md)
 - [A file server whose name had a slash ended repair and `check` permanently](bugs/file-server-name-with-slash-stops-repair.md)
 - [The 100 ms test of a file server failure failed for one seed in six](bugs/file-server-test-measures-slow-coordinators.md)
 - [File servers returned from their mount points to old disks unchecked](bugs/file-servers-return-to-old-disks-unchecked.md)
 - [File servers mixed their disks with the mount points beneath them](bugs/file-servers-write-to-the-wrong-mount.md)
+- [`upgrade finalize` ignores outdated processes that are down](bugs/finalization-ignores-processes-that-are-down.md)
 - [The first start after 0.1.0 adopts a minority's clock](bugs/first-start-adopts-minority-clock.md)
 - [A flapping file server got healthy region servers drained and fenced](bugs/flapping-file-server-evicts-healthy-servers.md)
 - [One flipped bit in `acceptedEpoch` keeps a coordinator out of the quorum](bugs/flipped-epoch-bit-keeps-coordinator-out.md)
@@ -267,87 +320,142 @@ One entry per bug: its trigger, its cause and the fix.
 - [Import dropped one of two columns that name the same cell](bugs/import-drops-column-with-same-qualifier.md)
 - [An import into a millisecond table lost versions](bugs/import-merges-versions.md)
 - [Import misread a CSV header with a quoted line break](bugs/import-misreads-header-with-line-break.md)
+- [An import misreported skipped rows and unknown outcomes](bugs/import-reports-skipped-rows-as-imported.md)
+- [`import` stores a record with an unquoted delimiter in the wrong columns](bugs/import-shifts-fields-if-last-column-is-empty.md)
 - [A comma and a quote in a column's name made import trim every field](bugs/import-trims-values.md)
+- [`import` writes part of an exported CSV row](bugs/import-writes-part-of-exported-csv-row.md)
 - [Import stored part of a row that it reported as not written](bugs/import-writes-part-of-rejected-row.md)
 - [An incomplete journal move, or one start without its setting, lost the logs](bugs/incomplete-journal-move-loses-logs.md)
+- [An increment overwrites a live counter with an explicit timestamp](bugs/increment-overwrites-hidden-counter.md)
+- [After a step back, an increment revives an expired counter](bugs/increment-revives-expired-counter.md)
 - [An incremental backup reused a corrupt file](bugs/incremental-backup-reuses-corrupt-file.md)
 - [After an interrupted flush, a bulk writer reports success for rows that failed](bugs/interrupted-flush-hides-failed-rows.md)
 - [A standby with an invalid block size was ready](bugs/invalid-block-size-passes-start.md)
 - [A put whose key started with `-h` exited with 0 and wrote nothing](bugs/key-is-taken-for-help-option.md)
+- [A lagging replica drops a family before it has the earlier writes](bugs/lagging-replica-drops-family-early.md)
+- [A large backup job blocks every later job](bugs/large-backup-job-blocks-restore.md)
 - [A flush commit over 64 MiB ended the term of every master](bugs/large-commit-ends-master-terms.md)
+- [Under a byte limit, one load file or page blocked the whole table](bugs/large-request-under-byte-limit-blocks-table.md)
 - [A legal large row cannot be read again, or updated](bugs/large-row-cannot-be-read-again.md)
 - [Large rows exhaust the heap of a region server with several shards](bugs/large-rows-on-many-shards.md)
 - [The last admitted large write takes the space for its own spill](bugs/large-write-takes-the-space-for-its-spill.md)
+- [A late write of the empty lock commits a backup without its files](bugs/late-empty-lock-write-commits-backup-without-files.md)
+- [A backup succeeded without its files, after another cluster's prune](bugs/late-manifest-lacks-pruned-files.md)
 - [A late mount under running coordinators overwrote their real disks](bugs/late-mount-under-coordinators.md)
+- [A load that was never repeated fails halfway](bugs/later-file-of-load-is-rejected-as-repetition.md)
 - [An Error from a failure listener hangs a bulk writer's close](bugs/listener-error-hangs-bulk-writer.md)
+- [A load beside an append was acknowledged and never read](bugs/load-beside-append-is-never-read.md)
+- [A load beside a few large rows blocks writes](bugs/load-beside-large-rows-blocks-writes.md)
+- [A load stayed half applied because of an unrelated row](bugs/load-is-rejected-for-unrelated-row.md)
 - [A loaded server was evicted and fenced as stalled](bugs/loaded-server-is-fenced-as-stalled.md)
 - [With long keys, a compaction exhausts the heap of every region server](bugs/long-keys-exhaust-heap-in-compaction.md)
 - [A long error message turned NOT_FOUND or INVALID_ARGUMENT into INTERNAL](bugs/long-status-message-becomes-internal.md)
 - [A transfer that takes 8 s never completes within a timeout of 30 s](bugs/long-transfer-never-completes.md)
 - [One lost client machine blocked all reads of a gateway shard](bugs/lost-client-machine-blocks-gateway-reads.md)
+- [One lost response failed a backup job](bugs/lost-response-fails-backup-job.md)
+- [Malformed JSON was aggregated](bugs/malformed-json-is-aggregated.md)
 - [A table of 256 families stalls its region server](bugs/many-families-stall-compaction-planning.md)
 - [A working master resigned for a standby with the same partition](bugs/master-resigns-for-partitioned-standby.md)
 - [The restart of a partitioned standby made the working master resign](bugs/master-resigns-for-starting-standby.md)
+- [A merged region rejected every write](bugs/merged-region-rejects-all-writes.md)
 - [Without automatic compaction, the master stopped committing](bugs/metadata-region-is-never-compacted.md)
 - [Mounting the data and journal devices in two steps made intact disks count as lost](bugs/mounting-in-two-steps-loses-disks.md)
 - [A coordinator that was declared lost and moved was listed as down](bugs/moved-coordinator-is-listed-as-down.md)
 - [Running processes counted as stopped after the coordinators had moved](bugs/moved-coordinators-hide-running-processes.md)
+- [A timestamp in nanoseconds hides every later write](bugs/nanoseconds-hide-later-writes.md)
 - [No critical alert fires with two of three file servers down](bugs/no-critical-alert-without-file-server-quorum.md)
 - [No tool named the file servers for which a master's activation waited](bugs/no-tool-names-servers-that-activation-reads.md)
 - [Google's Node client read corrupt text from values above 1 MiB](bugs/node-client-reads-corrupt-text.md)
 - [A read of Google's Node client that reached its deadline succeeded with rows missing](bugs/node-read-at-deadline-succeeds-without-rows.md)
+- [A file server started on an old copy although another disk was lost](bugs/old-copy-starts-beside-a-lost-disk.md)
 - [A gateway of 0.1.0 that an upgrade has missed ignores a revocation](bugs/old-gateway-ignores-revocation.md)
+- [`--change-retention` succeeded on an old cluster, and enabled no stream](bugs/old-master-ignores-change-retention.md)
 - [A server of an old release joins an upgraded cluster and loses writes](bugs/old-server-joins-upgraded-cluster.md)
+- [Older coordinators deleted files that the current ones needed](bugs/older-coordinators-delete-current-files.md)
 - [A file server that found older coordinators stopped only itself](bugs/older-coordinators-halt-the-cluster.md)
 - [Coordinators that returned to an older copy lost the later rows](bugs/older-coordinators-lose-later-rows.md)
 - [One absent ZooKeeper record deleted replicas, logs and files](bugs/one-absent-record-deletes-data.md)
+- [One host's boot clock moves all timestamps](bugs/one-boot-clock-moves-timestamps.md)
 - [Oversized regions of one row stop all splits by size on their shard](bugs/one-row-regions-starve-splits.md)
 - [A split stalls for over 2 s although every role has its quorum](bugs/overlapping-faults-prolong-failure-detection.md)
 - [One oversized administrative request killed both masters](bugs/oversized-request-kills-masters.md)
+- [A reboot of some hosts needs `clock confirm`](bugs/partial-reboot-leaves-time-unconfirmed.md)
+- [A partition of 60 regions ended with a `CloseStream`](bugs/partition-of-60-regions-is-closed.md)
 - [Two of three region servers that reached no file server kept their regions](bugs/partitioned-majority-keeps-its-regions.md)
 - [A master that loses its region servers in turn fences all of them, and keeps its term](bugs/partitioned-master-fences-every-server.md)
+- [Partitioned masters depose each other, never resign, or fence every server](bugs/partitioned-masters-depose-each-other-and-fence-all-servers.md)
 - [A pattern with alternation selected the wrong rows](bugs/pattern-alternation-selects-wrong-rows.md)
+- [A planned switch loses writes after a corrected clock jump](bugs/planned-switch-loses-writes-after-clock-jump.md)
+- [A promotion during a repeated copy omits rows from before `complete_until`](bugs/promotion-during-repeated-copy-omits-rows.md)
 - [A restore soon after a clock correction returns expired cells](bugs/prompt-restore-returns-expired-cells.md)
 - [After a downtime and a rule change, a time-range delete is rejected or erases hidden cells](bugs/provisional-rule-change-rejects-delete.md)
+- [Prune could not run in a full store](bugs/prune-cannot-run-in-full-store.md)
+- [A prune removed the backup that a restore was reading](bugs/prune-removes-backup-during-restore.md)
 - [On full disks, one row of another table kept a purged table's log](bugs/purge-frees-no-log-space.md)
 - [A put after the commit of a relaxed rule is subject to the old one](bugs/put-during-relaxation-is-expired.md)
+- [With correct clocks, puts just after a suspend expire at once](bugs/puts-after-resume-expire.md)
+- [Puts under clocks that are behind expire at the correction](bugs/puts-expire-when-clocks-are-corrected.md)
+- [A query of a missing table succeeded](bugs/query-of-missing-table-succeeds.md)
 - [A range compaction keeps a deleted value](bugs/range-compaction-keeps-deleted-value.md)
 - [A range delete of one large row starts no compaction](bugs/range-delete-of-a-large-row-is-not-compacted.md)
 - [Range deletes starve a table's flush, so a snapshot hangs and an undo snapshot lacks rows](bugs/range-deletes-starve-flush.md)
+- [A client with `read` falsifies the replication status at the source](bugs/reader-falsifies-replication-status.md)
+- [The lock file of another user's interrupted `verify` blocks `prune`](bugs/reader-lock-of-other-user-blocks-prune.md)
+- [With correct clocks, reads and increments just after a suspend use expired cells](bugs/reads-after-resume-return-expired-cells.md)
 - [Without a coordinator quorum, reads of files that were not open yet failed](bugs/reads-fail-without-coordinator-quorum.md)
+- [After a cluster had shrunk, reads failed without a coordinator quorum](bugs/reads-fail-without-quorum-after-a-shrink.md)
 - [A recovering server regains more load than it can carry evenly](bugs/recovering-server-regains-too-much-load.md)
 - [A recycled store file kept the end of a deleted one](bugs/recycled-file-keeps-deleted-bytes.md)
 - [A refused clone or undrop has taken effect](bugs/refused-clone-takes-effect.md)
+- [A file server behind a rejecting firewall gets no relay](bugs/refused-file-server-gets-no-relay.md)
 - [Batches that the gateway rejects keep their streams and exhaust the Java client's memory](bugs/rejected-batches-retain-client-memory.md)
 - [On full disks, a rejected drain led to a takeover that exhausted the reserve](bugs/rejected-drain-exhausts-reserve.md)
 - [Raising an age limit returned rows that reads had omitted](bugs/relaxed-age-limit-returns-expired-rows.md)
+- [The remedy for a refused snapshot could erase the only intact coordinator](bugs/remedy-erases-the-intact-coordinator.md)
+- [A removed authority's server connections kept every right](bugs/removed-authority-keeps-server-connections.md)
 - [Removing a line from the host list made intact disks count as lost](bugs/renamed-file-servers-lose-intact-disks.md)
 - [When a corrected clock error recurs, an increment overwrites a live counter](bugs/repeated-clock-error-overwrites-counter.md)
+- [A repeated load applied twice, and undid later writes](bugs/repeated-load-applies-twice.md)
+- [A retried prune reported that it had removed nothing](bugs/repeated-prune-reports-no-removed-backup.md)
 - [The only loaded server kept its regions while it paused repeatedly](bugs/repeatedly-paused-server-keeps-busy-region.md)
 - [A replaced coordinator returned and voted beside its replacement](bugs/replaced-coordinator-votes-beside-its-replacement.md)
+- [A backup that replaces copies fails a running restore](bugs/replaced-copies-fail-running-restore.md)
 - [A replacement coordinator waited for a connection of its dead predecessor](bugs/replacement-waits-for-dead-connection.md)
 - [The replay of large log entries exhausted the heap at every restart](bugs/replay-of-large-entries.md)
+- [`lag_ms` is too low during a catch-up](bugs/replica-lag-is-too-low.md)
+- [A replica misses a relaxation that was reverted](bugs/replica-misses-reverted-relaxation.md)
+- [On a slow link, a replica's copy never ends](bugs/replica-never-finishes-copy-on-slow-link.md)
+- [A replica of large values exhausts its region server's heap](bugs/replica-of-large-values-exhausts-heap.md)
+- [A copy omits the cells that an unconfirmed clock jump hides](bugs/replica-omits-cells-hidden-by-unconfirmed-time.md)
 - [A client reads and overwrites a table of another cluster](bugs/request-reaches-another-cluster.md)
 - [A requested split at an existing boundary was merged away](bugs/requested-split-at-existing-boundary-is-merged.md)
 - [A plain restart expires the cells of a restored table](bugs/restart-expires-restored-cells.md)
 - [On nearly full disks, a region server's restart stopped the reads of all its tables](bugs/restart-on-full-disks-stops-reads.md)
 - [After a downtime, a restarted region server rejects increments of later counters](bugs/restarted-server-rejects-increments.md)
 - [A restore during a start returns expired cells](bugs/restore-before-time-confirmation.md)
+- [A restore failed as if without effect, although its table existed](bugs/restore-fails-although-table-exists.md)
 - [A restore failed in an outage that was shorter than its timeout](bugs/restore-fails-within-its-timeout.md)
+- [A restore accepted formats that its cluster had not enabled](bugs/restore-ignores-feature-level.md)
 - [A restore loses live cells that its source table keeps](bugs/restore-loses-cells-that-source-keeps.md)
 - [A restore returns expired cells if the clocks are, or were, behind](bugs/restore-misdates-rule-change.md)
 - [A restore moves or overflows the timestamps of other tables](bugs/restore-moves-timestamps-of-other-tables.md)
+- [The retries of a restore filled the file servers' disks](bugs/restore-retries-fill-file-servers.md)
 - [A counter that was written during a clock jump is not erased](bugs/result-from-clock-jump-is-not-erased.md)
+- [A resumed job made an old snapshot the newest backup](bugs/resumed-backup-ranks-above-later-one.md)
 - [After many retention changes, one scan gets servers declared dead](bugs/retention-changes-make-a-scan-stall-servers.md)
 - [A retried `createSnapshot` recreated a snapshot that was dropped during the call](bugs/retried-snapshot-returns-after-drop.md)
 - [A revocation ignored a gateway after a return to a copy](bugs/return-to-copy-hides-a-gateway.md)
 - [An old coordinator that returns during its move stops the quorum](bugs/returning-coordinator-stops-its-move.md)
+- [After the loss of two of ten file servers, repair filled the disks and stalled](bugs/returns-to-replicas-fill-the-disks.md)
 - [A gateway counted as stopped once another machine had its address](bugs/reused-address-hides-a-gateway.md)
 - [A verified backup cannot be restored, because the master has grown its schema](bugs/revised-rule-history-blocks-restore.md)
+- [After a growth, two copies of the rights counted as a majority](bugs/revocation-misses-coordinators-after-growth.md)
 - [A revoked client kept its access through a paused or cut-off process](bugs/revoked-client-keeps-access.md)
+- [A revoked client read the console's row keys without a quorum](bugs/revoked-client-reads-console-without-quorum.md)
 - [A lowered row size limit rejects a time-range delete](bugs/row-limit-rejects-time-range-delete.md)
 - [After a restart and a rule change, absent rows reject increments](bugs/rule-change-after-restart-blocks-increments.md)
 - [A rule change after an upgrade from 0.1.0 rejects increments of expired counters](bugs/rule-change-after-upgrade-rejects-increments.md)
+- [`node declare-lost` accepts a coordinator of the serving quorum](bugs/running-coordinator-is-declared-lost.md)
 - [A scanner skips a page after its caller's timeout](bugs/scanner-skips-page-after-timeout.md)
 - [A schema change returns before a dead server is fenced, and later writes are lost](bugs/schema-change-returns-before-dead-server-is-fenced.md)
 - [The scrubber verified the page cache instead of the disk](bugs/scrubber-reads-the-page-cache.md)
@@ -357,33 +465,64 @@ One entry per bug: its trigger, its cause and the fix.
 - [A server whose certificate has expired stays ready, and fails the calls that choose it as a seed](bugs/server-with-expired-certificate-stays-ready.md)
 - [A server that reaches no coordinator keeps regions whose writes it rejects](bugs/server-without-coordinators-keeps-regions.md)
 - [A serving gateway counted as down without its seeds](bugs/serving-gateway-counts-as-down.md)
+- [Hedges of shard reads made gets time out on a busy link](bugs/shard-hedges-saturate-a-busy-link.md)
+- [Shard repair stopped while two of ten file servers were dead](bugs/shard-repair-stops-with-two-dead-servers.md)
 - [Pauses of all processes got the loaded server fenced](bugs/shared-pauses-fence-loaded-server.md)
 - [One caller's short deadline stalled the other callers of a client](bugs/short-deadline-stalls-other-callers.md)
+- [The Kafka sink commits valid records that a replica has rejected](bugs/sink-commits-records-that-replica-rejects.md)
+- [The Kafka sink commits past a record whose dead letter has failed](bugs/sink-drops-record-when-dead-letter-fails.md)
+- [An outage exhausts the heap of the Kafka sink's worker](bugs/sink-exhausts-worker-heap-in-outage.md)
+- [The Kafka sink rejects doubles that RapidJSON has printed](bugs/sink-rejects-doubles-with-inexact-last-digit.md)
+- [The Kafka sink stores an unpaired surrogate as `?`](bugs/sink-replaces-unpaired-surrogate.md)
+- [The Kafka sink skips 500 records if it is resumed during a rebalance](bugs/sink-skips-records-after-resume-in-rebalance.md)
+- [The Kafka sink stores `18446744073709551615` as `-1`](bugs/sink-stores-other-number-than-record.md)
+- [The Kafka sink swaps two records with the same key and timestamp](bugs/sink-writes-rows-of-revoked-partition.md)
+- [A time service that slews the clocks erases cells early](bugs/slewed-clocks-erase-cells.md)
 - [Large values on a saturated link exhaust direct memory, and servers are declared dead in turn](bugs/slow-clients-exhaust-direct-memory.md)
 - [Slow uploads keep a dead server's regions offline](bugs/slow-uploads-block-log-replay.md)
+- [A small file-server.max-queued-size stopped flushes](bugs/small-queue-setting-stops-flushes.md)
 - [A restarted server confirms a flush that it never made, and a snapshot lacks its rows](bugs/snapshot-misses-rows-of-restarted-server.md)
+- [A retried `createSnapshot` recreated its snapshot after 512 other drops](bugs/snapshot-returns-after-many-drops.md)
 - [A coordinator never purged the snapshots that had filled its disk](bugs/snapshots-keep-coordinator-disk-full.md)
+- [Spark ignores the options of a statement](bugs/spark-ignores-options-of-statement.md)
+- [A running Spark job fails while its seed restarts](bugs/spark-job-fails-while-seed-restarts.md)
+- [Spark reads `72F` as 72.0](bugs/spark-reads-unfit-text-as-number.md)
+- [A wrong clock on Spark's driver discards writes](bugs/spark-write-lost-with-wrong-driver-clock.md)
 - [On full disks, a split or move stopped the reads of its range](bugs/split-on-full-disks-stops-reads.md)
 - [After a restart with 40,000 regions, splitting ranges served late](bugs/splits-settle-late-after-restart.md)
 - [A stale space estimate admitted rows that no replay could spill](bugs/stale-space-estimate-admits-too-many-rows.md)
 - [A stalled drain fenced a serving server whose log no new owner could reach](bugs/stalled-drain-fences-a-serving-server.md)
 - [Splits and merges stall for over 2 s in 9-minute fault tests](bugs/stalls-in-long-fault-tests.md)
+- [A standalone Kafka worker exits if it starts during an outage](bugs/standalone-worker-exits-in-outage.md)
 - [A standby is ready while no master is active](bugs/standby-is-ready-without-active-master.md)
+- [`deploy/start-host` succeeds although no process starts](bugs/start-host-succeeds-without-processes.md)
 - [Two refusals of a file server's start named remedies that did not end them](bugs/start-refusals-outlast-their-remedies.md)
+- [A start time from before the stream omits changes without an error](bugs/start-time-before-stream-omits-changes.md)
 - [One start without the data device emptied the journal into the mount point](bugs/start-without-data-device-empties-journal.md)
 - [A started copy of the directories destroys rows of the original](bugs/started-copy-destroys-rows-of-original.md)
 - [A copy of the data directories, started at other addresses, destroyed rows of the original](bugs/started-copy-of-cluster-destroys-original-rows.md)
 - [A corrected step back after a long downtime returns expired cells](bugs/step-back-after-long-downtime.md)
 - [After a downtime, puts during a step back expire at the correction](bugs/step-back-after-restart-loses-new-puts.md)
 - [A corrected step back returns expired cells permanently](bugs/step-back-at-finalization.md)
+- [`node check-stop` allows a stop that ends all service](bugs/stop-check-trusts-missing-heartbeats.md)
+- [A cluster-wide duration such as `90M` is ignored after the upgrade](bugs/stored-duration-is-ignored-after-upgrade.md)
 - [A scan of stored keys ignored its filter, columns and time range](bugs/stored-keys-ignore-their-filter.md)
+- [Tokens and replicas mix two histories after a cluster returns to a copy](bugs/stream-mixes-histories-after-return-to-copy.md)
 - [After a suspend, a master restart or a backup returns expired cells](bugs/suspend-returns-expired-cells.md)
+- [A table's administrator cannot drop its replication](bugs/table-admin-cannot-drop-replication.md)
 - [A table id repeats after a return to a copy of the directories](bugs/table-id-repeats-after-rollback.md)
+- [A table with a boundary of 4,097 bytes cannot be replicated](bugs/table-with-long-boundary-cannot-be-replicated.md)
 - [A server compacts under an old schema, and deletes rows that a relaxed age limit keeps](bugs/takeover-under-stale-schema-deletes-rows.md)
 - [The tarball lacked the upgrade steps](bugs/tarball-lacks-changelog.md)
+- [One throttled backup blocked all other jobs](bugs/throttled-backup-blocks-restore.md)
+- [A scan with a time range got every region server declared dead](bugs/time-range-scan-gets-server-declared-dead.md)
 - [With TLS, a client gives up on a paused seed after 2 s instead of `connectTimeout`](bugs/tls-client-ignores-connect-timeout.md)
 - [With TLS, an open console stays on an error page](bugs/tls-console-stays-on-error-page.md)
+- [A metadata commit was logged in part, and a table lost its regions](bugs/torn-metadata-commit.md)
 - [Transient read errors made file servers discard intact replicas](bugs/transient-read-errors-destroy-replicas.md)
+- [`import` reads the year `99` as 2099](bugs/two-digit-year-lands-in-future.md)
+- [An undo snapshot that was seconds old expired when the corrected time was confirmed](bugs/undo-snapshot-expires-when-clocks-are-corrected.md)
+- [An undo snapshot was dropped early, even to free 10 KB](bugs/undo-snapshot-is-dropped-early.md)
 - [An undo snapshot is dropped while a file server restarts](bugs/undo-snapshot-is-evicted-while-a-file-server-restarts.md)
 - [Undo snapshots filled the quota, and backups, restores and snapshots were rejected](bugs/undo-snapshots-block-backups.md)
 - [A drop goes ahead while regions are unavailable, and undrop loses their writes](bugs/undrop-loses-writes-of-unavailable-regions.md)
@@ -392,9 +531,12 @@ One entry per bug: its trigger, its cause and the fix.
 - [A leader that had missed a replacement admitted both processes](bugs/uninformed-leader-admits-replaced-coordinator.md)
 - [One small batch with an unknown family killed the gateway](bugs/unknown-family-in-batch-kills-gateway.md)
 - [After a corrected clock jump, failovers give unknown outcomes](bugs/unknown-outcomes-after-corrected-clock-jump.md)
+- [An unreachable source stalls the target's other replicas](bugs/unreachable-source-stalls-other-replicas.md)
 - [One client's unread streams make other clients' scans fail](bugs/unread-streams-block-other-scans.md)
 - [The steps for reverting an upgrade omitted the journal directories](bugs/upgrade-copy-omits-journals.md)
 - [After an upgrade from 0.1.0, expired cells count toward the row size limit](bugs/upgrade-counts-expired-cells-in-row-size.md)
+- [After an upgrade from 0.2.0, a current client is rejected as old](bugs/upgraded-client-is-rejected-as-old.md)
+- [A version delete brings back an expired version](bugs/version-delete-reveals-expired-version.md)
 - [While every log waited for disk space, a dead server's regions got no owner](bugs/waiting-logs-prevent-takeover.md)
 - [On full disks, one waiting write stops all reads of large rows](bugs/waiting-write-stops-reads-of-large-rows.md)
 - [One batch of small mutations exhausts the heap of every region server](bugs/write-batch-exhausts-heap.md)
@@ -403,3 +545,4 @@ One entry per bug: its trigger, its cause and the fix.
 - [Writers never leave a partitioned, deposed server, because it reports an overload](bugs/writer-never-leaves-partitioned-server.md)
 - [Writes reached another file server at the same address, which deleted them](bugs/writes-reach-another-file-server.md)
 - [A cluster wrote to removed file servers that had joined another cluster](bugs/writes-reach-file-server-of-another-cluster.md)
+- [A wrongly measured suspend counts as proof](bugs/wrong-suspend-duration-erases-rows.md)
