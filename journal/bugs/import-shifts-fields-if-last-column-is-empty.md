@@ -19,3 +19,8 @@ A file whose records end in varying numbers of delimiters is now rejected, with 
 ## Tests
 
 `ImporterTest#rejectsShiftedRecordWhoseLastColumnIsEmpty`, `#reportsLeadingRecordsThatProveToHaveSurplusField` and `#stopsAtHeaderWithAnotherColumnOrder`.
+
+## A later check
+
+Another independent model tester found that a repeated header counted as the shortest record, and stopped a concatenated file whose records end in a delimiter. It no longer counts (`ImporterTest#countsNoFieldsOfRepeatedHeader`).
+The tester also proposed to accept every record with as many fields as the header. That was rejected: if only the header ends in a delimiter, a shifted record has exactly that many. So one record without the trailing delimiters of the others still stops the import, with a message that names its line.

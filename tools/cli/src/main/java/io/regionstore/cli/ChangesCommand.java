@@ -69,9 +69,14 @@ final class ChangesCommand extends ClientCommand.ForTable {
   void execute(RegionStoreClient client) throws IOException {
     Table table = client.getTable(tableName);
     ChangeToken startToken = findStartToken(table);
-    saveToken(startToken);
+    boolean isStartTokenSaved = false;
     long lastSaveNanos = System.nanoTime();
     for (ChangeBatch batch : table.readChanges(startToken)) {
+      // Only a batch shows that the servers accept startToken.
+      if (!isStartTokenSaved) {
+        saveToken(startToken);
+        isStartTokenSaved = true;
+      }
       for (Change change : batch.changes()) {
         ChangeResult result = ChangeResult.fromChange(change);
         output.printResult(result, result::formatText);

@@ -90,6 +90,8 @@ class ClientCommandsTest {
     cluster.execute(command).expectError(1, "has no change stream");
     cluster.execute("table alter streamed --change-retention 1h").expectSuccess();
     cluster.execute("put streamed a f:q=1").expectSuccess();
+    assertThat(cluster.execute(command + " --start-time 2020-01-01T00:00:00Z").exitStatus())
+        .isOne();
     assertThat(cluster.queryField(command, "key")).containsExactly("a");
     cluster.execute("delete streamed b").expectSuccess();
     List<String> positions = cluster.queryField(command, "position");

@@ -207,6 +207,7 @@ final class CsvInput {
     int fieldCount = record.getFieldCount();
     if (fieldCount >= namedFieldCount
         && fieldCount < minFieldCount
+        && !header.isRepeatedBy(record.getFields())
         && !record.getFields().stream().allMatch(String::isBlank)) {
       minFieldCount = fieldCount;
       minFieldCountLineNumber = getLineNumber(record);

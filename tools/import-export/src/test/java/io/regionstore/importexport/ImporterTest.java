@@ -137,6 +137,14 @@ class ImporterTest {
   }
 
   @Test
+  void countsNoFieldsOfRepeatedHeader() throws IOException {
+    readColumns("van,speed\nv1,1,\nv2,2,\nvan,speed\nv3,3,\n", "van");
+
+    assertThat(rows).containsExactly("v1 speed=1", "v2 speed=2", "v3 speed=3");
+    assertThat(messages).singleElement().asString().endsWith("it repeats the header");
+  }
+
+  @Test
   void reportsLeadingRecordsThatProveToHaveSurplusField() {
     assertThatThrownBy(() -> readColumns("van,speed,note\nv1,1,5,\nv2,2,5,\nv3,3,\n", "van"))
         .hasMessageContaining("the records from line 2 on were read with 4");
