@@ -218,6 +218,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A change with millions of cells exhausted the gateway's heap](bugs/change-with-many-cells-exhausts-gateway-heap.md)
 - [Changes expire at once if half of the hosts start late](bugs/changes-expire-without-clock-majority.md)
 - [The changes of a table with few writes never expire](bugs/changes-of-quiet-table-never-expire.md)
+- [`changes` stores a start time that it refuses](bugs/changes-stores-refused-start-time.md)
 - [After a power loss, the token of `changes` is ahead of its output file](bugs/changes-token-outlives-output-file.md)
 - [`changes` stores a token past changes that are still in a pipe](bugs/changes-token-passes-unread-changes.md)
 - [`check` forgot a region's unserved time at each new owner](bugs/check-forgets-unserved-time.md)
@@ -238,6 +239,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A clock error confirms itself, and erases rows](bugs/clock-error-confirms-itself.md)
 - [A clock jump of 20 s erases every cell with an age limit](bugs/clock-jump-erases-cells.md)
 - [A corrected clock jump merges protected split keys](bugs/clock-jump-merges-split-keys.md)
+- [A skew of 2 s blocks scans after the loss of a host](bugs/clock-skew-blocks-scans-after-host-loss.md)
 - [After a clock steps back, a millisecond table merges versions](bugs/clock-step-back-merges-versions.md)
 - [Clones of a large table made the masters fail over repeatedly](bugs/clones-fill-master-heap.md)
 - [A start replaced the authorities of an existing cluster](bugs/cluster-start-replaces-authorities.md)
@@ -370,6 +372,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A file server started on an old copy although another disk was lost](bugs/old-copy-starts-beside-a-lost-disk.md)
 - [A gateway of 0.1.0 that an upgrade has missed ignores a revocation](bugs/old-gateway-ignores-revocation.md)
 - [`--change-retention` succeeded on an old cluster, and enabled no stream](bugs/old-master-ignores-change-retention.md)
+- [A master of 0.4.0 ignores the time that a confirmation states](bugs/old-master-ignores-stated-time.md)
 - [A server of an old release joins an upgraded cluster and loses writes](bugs/old-server-joins-upgraded-cluster.md)
 - [Older coordinators deleted files that the current ones needed](bugs/older-coordinators-delete-current-files.md)
 - [A file server that found older coordinators stopped only itself](bugs/older-coordinators-halt-the-cluster.md)
@@ -461,6 +464,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [The scrubber verified the page cache instead of the disk](bugs/scrubber-reads-the-page-cache.md)
 - [A partial partition kept a range offline, because a seal insisted on an unacknowledged tail](bugs/seal-insists-on-unacknowledged-tail.md)
 - [A second `declare-lost` gave up the only copy of the coordinators' records](bugs/second-declaration-discards-the-only-copy.md)
+- [Running time confirms clocks that booted behind, and their correction expires puts](bugs/self-confirmed-boot-behind-expires-puts.md)
 - [A server that reached only some file servers kept regions that it could not read](bugs/server-keeps-regions-that-it-cannot-read.md)
 - [A server whose certificate has expired stays ready, and fails the calls that choose it as a seed](bugs/server-with-expired-certificate-stays-ready.md)
 - [A server that reaches no coordinator keeps regions whose writes it rejects](bugs/server-without-coordinators-keeps-regions.md)
@@ -509,6 +513,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A scan of stored keys ignored its filter, columns and time range](bugs/stored-keys-ignore-their-filter.md)
 - [Tokens and replicas mix two histories after a cluster returns to a copy](bugs/stream-mixes-histories-after-return-to-copy.md)
 - [After a suspend, a master restart or a backup returns expired cells](bugs/suspend-returns-expired-cells.md)
+- [A suspend without a majority becomes a lifetime extension](bugs/suspend-without-majority-extends-lifetimes.md)
 - [A table's administrator cannot drop its replication](bugs/table-admin-cannot-drop-replication.md)
 - [A table id repeats after a return to a copy of the directories](bugs/table-id-repeats-after-rollback.md)
 - [A table with a boundary of 4,097 bytes cannot be replicated](bugs/table-with-long-boundary-cannot-be-replicated.md)

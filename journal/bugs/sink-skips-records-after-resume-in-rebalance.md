@@ -20,6 +20,8 @@ The first fix paused every partition from `close` or `open` until the next `put`
 
 A check for gaps in the offsets was rejected: compacted topics, transactions and filters all leave gaps.
 
+With the rewind, both scripts pass. 68 task restarts with pauses under `group.protocol=consumer`, and 31 under the cooperative protocol, lost no record. In 34 of the former, Connect 4.4 failed the task with an `UnsupportedOperationException` of its own, as it does with the sink of 0.4.0.
+
 ## Cost
 
 An idle task polls every 50 ms instead of once per commit interval, and each revocation adds a commit. The throughput was not measured again.

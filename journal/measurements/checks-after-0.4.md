@@ -30,6 +30,7 @@ These come from reading the code. None was reproduced.
 - One paused host beside a majority that boots behind, or a boot within 1 s of the stored time, starts no period of a possible error.
 - A slewed correction adds an extension each second, and beyond 32 the smallest is dropped.
 - With a power-off every night and no confirmation, expired cells accumulate on the disks.
+- A cluster without any age limit ends the period of a possible error by running time, so a table that is created later has no protection from clocks that booted behind.
 - `node check-stop` ignores the clock majority.
 
 ### Backups and replication
@@ -40,6 +41,7 @@ These come from reading the code. None was reproduced.
 - A backup to a directory does not sync the parent of the cluster's file directory.
 - `createTable` and `cloneSnapshot` can repeat after 512 drops within one call.
 - A promotion between interleaved retention versions of a merged region is not refused if the source runs 0.4.0, or at the second replica of a chain.
+- A family that is added and dropped again while a replica is cut off is never adopted. A promotion during the catch-up can then lack the cells that were moved into it.
 - A replica that keeps dropped families beside new ones can exceed 256 families, which the next replica of a chain rejects.
 
 ### Masters and the file service
@@ -53,6 +55,8 @@ These come from reading the code. None was reproduced.
 ### Clients and the gateway
 
 - A Spark job pins no table id, so a read across a drop and a new table of that name has rows of both.
+- A Kafka transformation such as `Cast` to a string hides a changed number from the sink. The sink also rejects a real `-1` beside an unmapped `18446744073709551615`.
+- A change reader can refuse a valid token if it and one region server both have the schema from before a master's restart.
 - A scan keeps a failed prefetch, so it can fail for an outage that has ended.
 - Under a byte limit, a large get delays small ones.
 - A client with any right can hold the gateway's memory pools over many connections.
