@@ -29,6 +29,9 @@ final class ConnectionUsage {
   /** The pages that its reads hold. */
   long pageBytes;
 
+  /** Its part of {@link GatewayMemory#spareGroups}. */
+  long spareGroupBytes;
+
   /** The part of {@link #permitCount} that is from the spare permits. */
   int sparePermitCount;
 

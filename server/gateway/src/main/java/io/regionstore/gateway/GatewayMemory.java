@@ -42,6 +42,9 @@ final class GatewayMemory {
    */
   final WeightedSemaphore groups;
 
+  /** The groups that {@link #groups} has no space for. Each connection may hold a quarter. */
+  final WeightedSemaphore spareGroups;
+
   final WeightedSemaphore unsentResponses;
 
   /** Bounds the operations in the shards' clients, which may outlive their cancelled calls. */
@@ -61,6 +64,7 @@ final class GatewayMemory {
     largePages = new WeightedSemaphore("large pages", heapBytes / 5, heapBytes / 10);
     sparePages = new WeightedSemaphore("spare pages", heapBytes / 32, Long.MAX_VALUE);
     groups = new WeightedSemaphore("groups of aggregates", heapBytes / 6);
+    spareGroups = new WeightedSemaphore("spare groups", heapBytes / 32);
     unsentResponses = new WeightedSemaphore("unsent responses", heapBytes / 3, heapBytes / 6);
     maxPendingBytes = heapBytes / 5;
   }

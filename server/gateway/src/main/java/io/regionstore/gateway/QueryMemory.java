@@ -19,12 +19,17 @@ final class QueryMemory implements AggregateMemory {
   private final ConnectionUsage usage;
   private final PageReservation pageReservation;
   private final WeightedSemaphore.Reservation groupReservation;
+  private final WeightedSemaphore.Reservation spareGroupReservation;
 
   // The sizes that this attempt keeps until its end. A refusal raises them for the next attempt.
   private long minPageBytes;
   private long minGroupBytes;
 
   private long reservedGroupBytes;
+
+  /** If not 0, the attempt holds its groups in the spare pool, where they cannot grow. */
+  private long spareGroupBytes;
+
   private boolean isExceeded;
   private boolean isReleased;
 
@@ -40,13 +45,29 @@ final class QueryMemory implements AggregateMemory {
     this.minGroupBytes = minGroupBytes;
     pageReservation = new PageReservation(memory, usage);
     groupReservation = memory.groups.createReservation(usage);
+    spareGroupReservation = memory.spareGroups.createReservation(usage);
   }
 
   /** Runs {@code callback} once the attempt may start: at once, or later on {@code loop}. */
   void acquireBytes(Executor loop, Runnable callback) {
     reservedGroupBytes = minGroupBytes;
-    groupReservation.acquireBytes(
-        minGroupBytes, loop, () -> pageReservation.acquireBytes(minPageBytes, loop, callback));
+    Runnable acquirePage = () -> pageReservation.acquireBytes(minPageBytes, loop, callback);
+    if ((!memory.groups.hasWaiters() && groupReservation.tryResize(minGroupBytes))
+        || tryReserveSpareGroups()) {
+      acquirePage.run();
+    } else {
+      groupReservation.acquireBytes(minGroupBytes, loop, acquirePage);
+    }
+  }
+
+  private boolean tryReserveSpareGroups() {
+    if (usage.spareGroupBytes + minGroupBytes > memory.spareGroups.getCapacityBytes() / 4
+        || !spareGroupReservation.tryResize(minGroupBytes)) {
+      return false;
+    }
+    spareGroupBytes = minGroupBytes;
+    usage.spareGroupBytes += spareGroupBytes;
+    return true;
   }
 
   boolean tryResizePage(long sizeBytes) {
@@ -69,8 +90,10 @@ final class QueryMemory implements AggregateMemory {
         newBytes > reservedGroupBytes
             && (isPrefetch || reservedGroupBytes == 0)
             && memory.groups.hasWaiters();
-    if (!yieldsToWaiters
-        && groupReservation.tryResize(newBytes, capacityBytes / (isPrefetch ? 2 : 1))) {
+    if (spareGroupBytes > 0
+        ? newBytes <= spareGroupBytes
+        : !yieldsToWaiters
+            && groupReservation.tryResize(newBytes, capacityBytes / (isPrefetch ? 2 : 1))) {
       reservedGroupBytes = newBytes;
       return true;
     }
@@ -96,5 +119,8 @@ final class QueryMemory implements AggregateMemory {
     isReleased = true;
     pageReservation.releaseBytes();
     groupReservation.releaseBytes();
+    spareGroupReservation.releaseBytes();
+    usage.spareGroupBytes -= spareGroupBytes;
+    spareGroupBytes = 0;
   }
 }
