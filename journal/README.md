@@ -519,6 +519,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A table with a boundary of 4,097 bytes cannot be replicated](bugs/table-with-long-boundary-cannot-be-replicated.md)
 - [A server compacts under an old schema, and deletes rows that a relaxed age limit keeps](bugs/takeover-under-stale-schema-deletes-rows.md)
 - [The tarball lacked the upgrade steps](bugs/tarball-lacks-changelog.md)
+- [One client's rate-limited aggregates block those of all other clients](bugs/throttled-aggregates-block-other-clients.md)
 - [One throttled backup blocked all other jobs](bugs/throttled-backup-blocks-restore.md)
 - [A scan with a time range got every region server declared dead](bugs/time-range-scan-gets-server-declared-dead.md)
 - [With TLS, a client gives up on a paused seed after 2 s instead of `connectTimeout`](bugs/tls-client-ignores-connect-timeout.md)

@@ -50,6 +50,8 @@ These come from reading the code. None was reproduced.
 - The limit on an activation doubles up to 640 s, also for a master that reaches no file server.
 - A standby samples five region servers for its readiness, which may all be in one rack.
 - A process that outlives a restore of the coordinators has passed the restart check already.
+- The restart check passes on any status of a file server of 0.4.0, and skips a server that the old copy lists as declared lost.
+- Repair does not fall back to moving shards while a planned change of code keeps failing.
 - `check` has no warning for files that stay under-replicated because their new layout does not fit.
 
 ### Clients and the gateway
@@ -58,5 +60,6 @@ These come from reading the code. None was reproduced.
 - A Kafka transformation such as `Cast` to a string hides a changed number from the sink. The sink also rejects a real `-1` beside an unmapped `18446744073709551615`.
 - A change reader can refuse a valid token if it and one region server both have the schema from before a master's restart.
 - A scan keeps a failed prefetch, so it can fail for an outage that has ended.
-- Under a byte limit, a large get delays small ones.
+- Under a byte limit, a large get delays small ones, and a steady stream of small loads may starve a large one.
+- A change stream sends no heartbeat through the gateway while it waits for memory or a limit.
 - A client with any right can hold the gateway's memory pools over many connections.
