@@ -17,10 +17,13 @@ public record ReplicaClock(long nowMicros, long uptimeMicros) {
     }
     // The uptime omits downtime, and the time omits a step back.
     long elapsedUptimeMicros =
-        segment.hasSynchronizedUptimeMicros() && uptimeMicros != 0
-            ? uptimeMicros - segment.getSynchronizedUptimeMicros()
-            : 0;
+        uptimeMicros == 0 ? 0 : uptimeMicros - computeSynchronizedUptimeMicros(segment);
     return Math.max(0, Math.max(nowMicros - timeMicros, elapsedUptimeMicros));
+  }
+
+  /** Exceeds every uptime for a segment that has no offset. */
+  public static long computeSynchronizedUptimeMicros(ReplicaSegment segment) {
+    return segment.getSynchronizedTimeMicros() - segment.getUptimeOffsetMicros();
   }
 
   /** Returns what all of {@code segments}, which are not empty, have of their chain's origin. */

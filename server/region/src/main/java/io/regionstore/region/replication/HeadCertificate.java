@@ -57,7 +57,7 @@ record HeadCertificate(
           .setCompletePosition(
               Math.clamp(headPosition, 1, Math.min(progress.getCompletePosition(), timeMicros)))
           .setSynchronizedTimeMicros(timeMicros)
-          .setSynchronizedUptimeMicros(requestTime.uptimeMicros() - progress.getLagMicros());
+          .setUptimeOffsetMicros(requestTime.nowMicros() - requestTime.uptimeMicros());
     }
   }
 }

@@ -191,16 +191,20 @@ final class SegmentFollower {
   }
 
   private static ReplicaSegment joinSegments(ReplicaSegment lower, ReplicaSegment upper) {
+    long timeMicros =
+        Math.min(lower.getSynchronizedTimeMicros(), upper.getSynchronizedTimeMicros());
+    long uptimeMicros =
+        Math.min(
+            ReplicaClock.computeSynchronizedUptimeMicros(lower),
+            ReplicaClock.computeSynchronizedUptimeMicros(upper));
     return lower.toBuilder()
         .setCursor(lower.getCursor().toBuilder().setEndKey(upper.getCursor().getEndKey()))
         .setLocalPosition(Math.max(lower.getLocalPosition(), upper.getLocalPosition()))
         .setMinRetentionVersion(
             Math.min(lower.getMinRetentionVersion(), upper.getMinRetentionVersion()))
         .setCompletePosition(Math.min(lower.getCompletePosition(), upper.getCompletePosition()))
-        .setSynchronizedTimeMicros(
-            Math.min(lower.getSynchronizedTimeMicros(), upper.getSynchronizedTimeMicros()))
-        .setSynchronizedUptimeMicros(
-            Math.min(lower.getSynchronizedUptimeMicros(), upper.getSynchronizedUptimeMicros()))
+        .setSynchronizedTimeMicros(timeMicros)
+        .setUptimeOffsetMicros(timeMicros - uptimeMicros)
         .build();
   }
 
