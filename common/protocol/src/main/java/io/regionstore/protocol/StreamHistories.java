@@ -33,6 +33,11 @@ public final class StreamHistories {
                 == history.getRestartId());
   }
 
+  /** Returns whether the table has a stream whose tokens would have no id to compare. */
+  public static boolean lacksRestartId(TableSchemaOrBuilder schema) {
+    return schema.getChangeStreamId() != 0 && schema.getRestartCount() == 0;
+  }
+
   public static void addRestart(TableSchema.Builder schema, int restartId) {
     List<Integer> ids = List.copyOf(schema.getRestartIdsList());
     schema

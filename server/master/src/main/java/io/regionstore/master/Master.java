@@ -41,6 +41,7 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The master role. It is a standby, or holds a term and is the active master of that term; {@link
@@ -273,6 +274,11 @@ public final class Master implements Service {
    */
   public boolean isFencedMethod(int methodId) {
     return election.findActiveMaster() != null && termMethodIds.contains(methodId);
+  }
+
+  /** For tests. Returns null unless this master is active. */
+  @Nullable ActiveMaster findActiveMaster() {
+    return election.findActiveMaster();
   }
 
   /** Returns the address of the active master, which may be this one. */

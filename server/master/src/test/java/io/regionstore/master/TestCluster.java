@@ -53,12 +53,14 @@ import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -223,6 +225,15 @@ public final class TestCluster {
 
   public void alterTable(AlterTableRequest.Builder request) {
     schema = callMaster(AdminMethods.ALTER_TABLE, request.setTableName(TABLE_NAME).build());
+  }
+
+  /** Commits a schema that no request can produce, such as one of an earlier release. */
+  TableSchema updateSchema(String tableName, Consumer<TableSchema.Builder> change) {
+    var master = (Master) Objects.requireNonNull(servicesByName.get(getActiveMaster().getName()));
+    return await(
+        Objects.requireNonNull(master.findActiveMaster())
+            .tableAdmin
+            .updateSchema(tableName, change));
   }
 
   public long getTableId() {

@@ -74,7 +74,7 @@ public final class ReplicationAdmin {
                   schema, target -> isSelected.test(target.getReplicationId()));
               if (schema.hasReplicaSource()
                   && isSelected.test(schema.getReplicaSource().getReplicationId())) {
-                schema.getReplicaSourceBuilder().setIsStopped(true);
+                markStopped(schema, requireCompletePosition(schema, /* allowsIncomplete= */ true));
               }
               if (isSelected.test(schema.getPromotedSource().getReplicationId())) {
                 schema.clearPromotedSource();
@@ -114,8 +114,13 @@ public final class ReplicationAdmin {
           schema.hasReplicaSource(),
           "table '%s' is no replica: run this command on the target cluster"
               .formatted(schema.getName()));
-      var _ = requireCompletePosition(schema, allowsIncomplete);
-      schema.getReplicaSourceBuilder().setIsStopped(true);
+      markStopped(schema, requireCompletePosition(schema, allowsIncomplete));
+    }
+  }
+
+  private static void markStopped(TableSchema.Builder schema, long completePosition) {
+    if (!schema.getReplicaSource().getIsStopped()) {
+      schema.getReplicaSourceBuilder().setIsStopped(true).setCompletePosition(completePosition);
     }
   }
 

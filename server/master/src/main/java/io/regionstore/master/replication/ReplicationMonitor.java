@@ -241,11 +241,17 @@ public final class ReplicationMonitor {
         .build();
   }
 
+  /**
+   * A segment clears its position before the replica adopts a schema under which its rows are
+   * incomplete. A stopped replica adopts none, so the position at its stop stays valid.
+   */
   long findCompletePosition(long tableId, ReplicaSource source) {
     List<ReplicaSegment> segments = listSegments(tableId);
-    return segments.isEmpty()
-        ? 0
-        : readClock().summarizeSegments(segments, source).getCompletePosition();
+    long position =
+        segments.isEmpty()
+            ? 0
+            : readClock().summarizeSegments(segments, source).getCompletePosition();
+    return position == 0 && source.getIsStopped() ? source.getCompletePosition() : position;
   }
 
   private List<ReplicaSegment> listSegments(long tableId) {
@@ -448,7 +454,7 @@ public final class ReplicationMonitor {
         schema ->
             schema.getTableId() == replica.getTableId()
                 && Replicas.isFollowing(schema)
-                && schema.getReplicaSource().getSchemaVersion() < source.getVersion();
+                && SchemaAdoption.needsAdoption(schema.getReplicaSource(), source);
     return !term.isActive() || !isOutdated.test(replica)
         ? Futures.completedVoid()
         : tableAdmin

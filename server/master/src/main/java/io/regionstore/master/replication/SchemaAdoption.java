@@ -6,6 +6,7 @@ import io.regionstore.master.backup.RestoreRules;
 import io.regionstore.master.table.SchemaRules;
 import io.regionstore.protocol.FamilySchema;
 import io.regionstore.protocol.ReplicaSegment;
+import io.regionstore.protocol.ReplicaSource;
 import io.regionstore.protocol.RetentionRule;
 import io.regionstore.protocol.SchemaProgress;
 import io.regionstore.protocol.StreamHistories;
@@ -26,6 +27,13 @@ import java.util.TreeMap;
  */
 final class SchemaAdoption {
   private SchemaAdoption() {}
+
+  /** A master of release 0.4.0 adopts a version of {@code source} without its history. */
+  static boolean needsAdoption(ReplicaSource adopted, TableSchema source) {
+    return adopted.getSchemaVersion() < source.getVersion()
+        || (adopted.getSchemaVersion() == source.getVersion()
+            && adopted.getHistory().getRestartCount() < source.getRestartCount());
+  }
 
   /** For a replica without rows. */
   static void adoptWholeSchema(TableSchema.Builder schema, TableSchema source) {

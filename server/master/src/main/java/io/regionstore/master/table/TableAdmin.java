@@ -180,7 +180,8 @@ public final class TableAdmin {
             .toList();
     return Futures.awaitAll(
             tables.stream()
-                .filter(_ -> mayFollowRestart)
+                .filter(
+                    table -> mayFollowRestart || StreamHistories.lacksRestartId(table.getSchema()))
                 .map(table -> store.update(edit -> addRestart(table, edit)))
                 .toList())
         .thenCompose(_ -> store.getTerm().retry(monitor::awaitMapWithoutForcingFences))

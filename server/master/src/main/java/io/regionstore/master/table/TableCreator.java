@@ -25,6 +25,7 @@ import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RegionBoundary;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.Replicas;
+import io.regionstore.protocol.StreamHistories;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.region.transition.RegionIds;
 import io.regionstore.runtime.ErrorCode;
@@ -236,11 +237,13 @@ public final class TableCreator {
                         content))
             .map(record -> record.toBuilder().setStartBoundary(boundary).build())
             .iterator();
+    TableSchema.Builder newSchema = schema.toBuilder().setTableId(tableId);
+    if (StreamHistories.lacksRestartId(newSchema)) {
+      // Otherwise the next failover would change the schema to add one.
+      StreamHistories.addRestart(newSchema, Long.hashCode(tableId));
+    }
     TableRecord table =
-        TableRecord.newBuilder()
-            .setSchema(schema.toBuilder().setTableId(tableId))
-            .setCreateRequestId(requestId)
-            .build();
+        TableRecord.newBuilder().setSchema(newSchema).setCreateRequestId(requestId).build();
     state.beginTableCreation(tableId);
     reservedSizesByTableId.put(tableId, regionsSize);
     return addNextRegions(new Creation(table, regions, commitAction), edit);

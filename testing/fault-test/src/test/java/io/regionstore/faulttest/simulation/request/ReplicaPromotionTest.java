@@ -11,7 +11,9 @@ import io.regionstore.client.Scan;
 import io.regionstore.client.Selection;
 import io.regionstore.client.TableChange;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
+import io.regionstore.protocol.DropReplicationRequest;
 import io.regionstore.protocol.Limits;
+import io.regionstore.protocol.ReplicationMethods;
 import io.regionstore.protocol.ReplicationStatus.State;
 import io.regionstore.runtime.Environment;
 import io.regionstore.simulation.NetworkRule;
@@ -73,6 +75,45 @@ class ReplicaPromotionTest extends ReplicationScenario {
             .anyMatch(state -> isRowOfState(key, cells, state));
       }
     }
+  }
+
+  /** The stop commits between the segment's arrival at a barrier and its checkpoint. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void promotesReplicaThatStopsAtRuleChangeOfMergedRegion(boolean dropsReplication) {
+    source.splitAt("m");
+    source.await(
+        source.admin.mergeRegions(source.findRegion("a").id(), source.findRegion("z").id()));
+    source.put("a", "copied");
+    createReplica();
+    assertEqualTables();
+    long completeMicros = getStatus(targetEndpoint).getCompletePosition();
+    int retentionVersion = target.getSchema().getRetiredRulesCount();
+    NetworkRule partition = dropMessagesFromOwner("a");
+    source.put("b", "before the rule");
+    alterSource(new TableChange.SetRetention(FAMILY, Retention.keepVersions(2)));
+    source.put("z", "under the rule");
+    partition.remove();
+    while (target.get("b").isEmpty()) {
+      simulation.runFor(Duration.ofMillis(1));
+    }
+    if (dropsReplication) {
+      target.await(
+          targetEndpoint
+              .client()
+              .callMaster(
+                  ReplicationMethods.DROP_REPLICATION,
+                  DropReplicationRequest.newBuilder().setTableName(TABLE).build(),
+                  /* isWrite= */ true));
+      simulation.runFor(CATCH_UP_TIME);
+    }
+
+    long promotedMicros = target.await(promoteTable(targetEndpoint)).getCompletePosition();
+
+    assertThat(completeMicros).isPositive();
+    assertThat(promotedMicros).isGreaterThanOrEqualTo(completeMicros);
+    assertThat(target.getSchema().getRetiredRulesCount()).isEqualTo(retentionVersion);
+    assertThat(target.scanValues(TABLE)).containsExactly("copied", "before the rule");
   }
 
   @ParameterizedTest
