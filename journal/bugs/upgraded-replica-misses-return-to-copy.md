@@ -1,10 +1,11 @@
-# A replica that is upgraded after its source misses the source's return to a copy
+# A replica that is upgraded after its source can miss the source's return to a copy
 
-**Found by** an independent model tester, on real processes, while checking [the earlier fix](stream-mixes-histories-after-return-to-copy.md).
+**Found by** an independent model tester, from the code, while checking [the earlier fix](stream-mixes-histories-after-return-to-copy.md).
 
-**How it showed.** The source was copied and upgraded, and then the target. After the source's return to the copy, the replica stayed `following` with a current `complete_until`, and had other rows than the source.
+**How it showed.** Only in the simulation, where a replica whose history was cleared never recorded it again. Such a replica would stay `following` after its source's return to a copy.
+It did not reproduce in 2 runs on real processes that upgraded the source and then the target. Probably the target's first report bound its cluster id, which gave the source's schema a new version.
 
-**Cause.** The target's master recorded the source's restart id only with a newer version of the source's schema. Its predecessor under 0.4.0 had already adopted that version, without the id.
+**Cause.** The target's master recorded the source's restart id only with a newer version of the source's schema. Its predecessor under 0.4.0 may already have adopted that version, without the id.
 
 **Fix.** The master also adopts a version again if the replica lacks its latest restart id.
 
