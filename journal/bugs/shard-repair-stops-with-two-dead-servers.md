@@ -8,4 +8,6 @@ An independent model tester killed two of ten file servers, and declared neither
 
 **Cost.** An outage of two of ten machines for over a minute now rewrites the erasure-coded files. They keep the 4 + 3 code when the machines return, which takes 17% more space until a compaction replaces them.
 
+This repair [was later limited](outage-of-two-servers-fills-the-other-disks.md) to disks with ample space.
+
 **Tests.** The cases with dead servers of `ShrunkClusterTest#convergesAboveReservedSpace`. `#keepsCodeWhileServersMayBeRestarting` covers the delay.

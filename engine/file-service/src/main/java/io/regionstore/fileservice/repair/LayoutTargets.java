@@ -41,19 +41,31 @@ record LayoutTargets(
   /** Page headers take less than this fraction of the payload. */
   private static final int PAGE_OVERHEAD_DIVISOR = 64;
 
+  /** Keeps a quarter of the space free: one free byte for this many stored bytes. */
+  private static final int STORED_BYTES_PER_FREE_BYTE = 3;
+
   /** Returns up to three servers. */
   List<ServerStatus> chooseReplicaTargets(double margin) {
     return chooseTargets(
-        Collections.nCopies(FileRecords.REPLICA_COUNT, fileId), fileLength, margin);
+        Collections.nCopies(FileRecords.REPLICA_COUNT, fileId), fileLength, margin, _ -> true);
   }
 
-  /** Returns the server of each shard. The last space goes to one file at a time. */
-  Optional<List<RemoteServer>> chooseShardTargets(ErasureCode code) {
+  /**
+   * Returns the server of each shard. If {@code mayFillDisks}, the last space goes to one file at a
+   * time. Otherwise each server keeps a quarter of its space free.
+   */
+  Optional<List<RemoteServer>> chooseShardTargets(ErasureCode code, boolean mayFillDisks) {
+    long length = code.getShardLength(fileLength);
+    Predicate<RemoteServer> isEligible =
+        server ->
+            server.getStatus().filter(ServerStatus::getSupportsSourceLayout).isPresent()
+                && (mayFillDisks || keepsQuarterFree(server, length));
     return Optional.of(
             chooseTargets(
                 code.streamIndexes().map(index -> code.getShardId(fileId, index)).toList(),
-                code.getShardLength(fileLength),
-                mover.hasRecentCodeChange() ? DEFAULT_MARGIN : MIN_MARGIN))
+                length,
+                mover.hasRecentCodeChange() ? DEFAULT_MARGIN : MIN_MARGIN,
+                isEligible))
         .filter(targets -> targets.size() == code.getShardCount())
         .map(targets -> targets.stream().map(this::getServer).toList());
   }
@@ -63,8 +75,17 @@ record LayoutTargets(
     return computeSpareBytes(server, code.getShardLength(fileLength), DEFAULT_MARGIN) >= 0;
   }
 
+  private boolean keepsQuarterFree(RemoteServer server, long length) {
+    ServerInventory stored = inventory.getServers().getInventoriesByName().get(server.getName());
+    return stored != null
+        && computeSpareBytes(server, length, DEFAULT_MARGIN)
+            >= (stored.sumIntactBytes() + mover.getIncomingBytes(server) + length)
+                / STORED_BYTES_PER_FREE_BYTE;
+  }
+
   /** Returns a server for each of {@code replicaIds} in their order, or fewer servers. */
-  private List<ServerStatus> chooseTargets(List<Long> replicaIds, long length, double margin) {
+  private List<ServerStatus> chooseTargets(
+      List<Long> replicaIds, long length, double margin, Predicate<RemoteServer> isEligible) {
     List<Set<String>> holderNames =
         replicaIds.stream()
             .map(id -> inventory.findUnlistedHolderNames(fileId, id, length))
@@ -77,7 +98,8 @@ record LayoutTargets(
     var targetsByIndex = new TreeMap<Integer, ServerStatus>();
     for (int index : indexes) {
       List<RemoteServer> peers = targetsByIndex.values().stream().map(this::getServer).toList();
-      Optional<ServerStatus> target = chooseTarget(peers, holderNames.get(index), length, margin);
+      Optional<ServerStatus> target =
+          chooseTarget(peers, holderNames.get(index), length, margin, isEligible);
       if (target.isEmpty()) {
         break;
       }
@@ -87,11 +109,16 @@ record LayoutTargets(
   }
 
   private Optional<ServerStatus> chooseTarget(
-      List<RemoteServer> peers, Set<String> holderNames, long length, double margin) {
+      List<RemoteServer> peers,
+      Set<String> holderNames,
+      long length,
+      double margin,
+      Predicate<RemoteServer> isEligible) {
     Predicate<RemoteServer> isHolder = server -> holderNames.contains(server.getName());
     Predicate<RemoteServer> isFit =
         server ->
             !server.hasInvalidCertificate()
+                && isEligible.test(server)
                 && (isHolder.test(server) || computeSpareBytes(server, length, margin) >= 0);
     Comparator<RemoteServer> order =
         Comparator.<RemoteServer, Boolean>comparing(isFit.negate()::test)

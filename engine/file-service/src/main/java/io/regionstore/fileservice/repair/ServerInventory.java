@@ -45,11 +45,13 @@ final class ServerInventory {
   private final long[] sortKeys;
 
   private final long[] intactLengths;
+  private final long intactBytes;
 
   private ServerInventory(ServerStatus status, Listing listing) {
     this.status = status;
     this.sortKeys = listing.sortKeys.build().toArray();
     this.intactLengths = listing.intactLengths.build().toArray();
+    this.intactBytes = Arrays.stream(intactLengths).filter(length -> length > 0).sum();
   }
 
   /** Returns the inventory of {@code server}, or nothing if a call fails. */
@@ -116,7 +118,7 @@ final class ServerInventory {
   }
 
   long sumIntactBytes() {
-    return Arrays.stream(intactLengths).filter(length -> length > 0).sum();
+    return intactBytes;
   }
 
   /** Returns the size of the intact replicas' pages, including each one's summary page. */

@@ -82,15 +82,18 @@ final class ShardRepairer {
       int domainCount = countUsableDomains();
       boolean needsOtherLayout = domainCount < health.code().getShardCount();
       if (needsOtherLayout) {
+        // Servers that are only unreachable may return, so their absence must not fill the disks.
+        boolean hasClusterShrunk = directory.countMemberDomains() < health.code().getShardCount();
         Optional<ErasureCode> code = ErasureCode.selectFittingCode(domainCount);
-        Optional<List<RemoteServer>> shardTargets = code.flatMap(layoutTargets::chooseShardTargets);
+        Optional<List<RemoteServer>> shardTargets =
+            code.flatMap(it -> layoutTargets.chooseShardTargets(it, hasClusterShrunk));
         if (shardTargets.isPresent()) {
           return Optional.of(
               change -> change.changeCode(code.orElseThrow(), shardTargets.get(), isIntact));
         }
         List<ServerStatus> replicaTargets =
             layoutTargets.chooseReplicaTargets(LayoutTargets.REPLICA_MARGIN);
-        if (replicaTargets.size() == FileRecords.REPLICA_COUNT) {
+        if (hasClusterShrunk && replicaTargets.size() == FileRecords.REPLICA_COUNT) {
           return Optional.of(
               change -> change.convertToReplicas(replicaTargets, file.getShards(), isIntact));
         }

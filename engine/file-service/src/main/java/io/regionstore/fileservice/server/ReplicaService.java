@@ -332,6 +332,7 @@ final class ReplicaService {
             acceptsReplicas && store.getSpace().acceptsWrites(SpaceClass.SPILL_FILE))
         .setIsSpaceLow(store.getSpace().isNearlyFull())
         .setHasInvalidCertificate(!hasValidCertificate.getAsBoolean())
+        .setSupportsSourceLayout(true)
         .setIsDecommissioning(isDecommissioning)
         .setDiskFailure(diskFailure.orElse(""))
         .setIsDiskSlow(diskMonitor.isSlow())

@@ -6,12 +6,14 @@ import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.SimulatedFileCluster.Node;
 import io.regionstore.fileservice.catalog.ShardLayouts;
+import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.simulation.NetworkRule;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,9 +32,11 @@ class ShrunkClusterTest {
   @CsvSource({
     "1, 2, 53, declared",
     "2, 2, 70, declared",
-    "3, 2, 70, dead",
+    "3, 2, 70, declared",
+    "3, 2, 40, dead",
     "4, 2, 70, decommissioned",
-    "5, 3, 55, dead",
+    "5, 3, 55, declared",
+    "5, 3, 35, dead",
     "6, 4, 25, decommissioned"
   })
   void convergesAboveReservedSpace(long seed, int lostCount, int usedPercent, String loss) {
@@ -74,6 +78,76 @@ class ShrunkClusterTest {
       assertThat(remainingNodes).allMatch(node -> node.disk.getFreeBytes() >= RESERVED_BYTES);
     }
     assertThat(fixture.checkHealth().underReplicatedFileCount()).isBetween(1, 39);
+    fixture.assertContents();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 60", "3, 55"})
+  void keepsFreeSpaceUntilDeadServersAreDeclaredLost(int deadCount, int usedPercent) {
+    IntStream.range(0, 40).forEach(_ -> fixture.writeFile(FILE_LENGTH));
+    fixture.convertFiles();
+    List<Node> deadNodes = fixture.cluster.nodes.subList(0, deadCount);
+    removeServers(deadNodes.subList(0, 1), "dead");
+    fixture.startMaster();
+    fixture.waitUntil(this::isHealthy);
+    fixture.cluster.runForSeconds(10);
+    List<Node> remainingNodes = fixture.cluster.nodes.subList(deadCount, 10);
+    remainingNodes.forEach(
+        node -> node.disk.setCapacityBytes(node.disk.getUsedBytes() * 100 / usedPercent));
+
+    removeServers(deadNodes.subList(1, deadCount), "dead");
+
+    for (int seconds = 0; seconds < 200; seconds++) {
+      fixture.cluster.runForSeconds(1);
+      assertThat(remainingNodes)
+          .allMatch(node -> node.disk.getFreeBytes() >= node.disk.getUsedBytes() / 4);
+    }
+    removeServers(deadNodes, "declared");
+    fixture.waitUntil(this::isHealthy);
+    fixture.assertContents();
+  }
+
+  @Test
+  void returnsToReplicasOnlyAfterDeadServersAreDeclaredLost() {
+    fixture = new ShardFixture(1, 8);
+    long fileId = fixture.writeConvertedFile(FILE_LENGTH);
+    List<Node> deadNodes = listHolders(fileId, 2);
+    removeServers(deadNodes, "dead");
+
+    fixture.startMaster();
+    fixture.cluster.runForSeconds(200);
+
+    assertThat(fixture.getRecord(fileId).hasShards()).isTrue();
+    removeServers(deadNodes, "declared");
+    fixture.waitUntil(() -> !fixture.getRecord(fileId).hasShards());
+    fixture.assertContents();
+  }
+
+  /** With two such servers among eight, the file needs replicas. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void changesNoCodeOnServersThatIgnoreSourceLayout(int oldServerCount) {
+    long fileId = fixture.writeConvertedFile(FILE_LENGTH);
+    List<Node> holders = listHolders(fileId, 2 + oldServerCount);
+    removeServers(holders.subList(0, 2), "declared");
+    List<Node> oldNodes = holders.subList(2, holders.size());
+    for (Node node : oldNodes) {
+      ServerStatus status =
+          fixture.cluster.getStatus(fixture.client, node).toBuilder()
+              .clearSupportsSourceLayout()
+              .build();
+      node.process
+          .getContext()
+          .transport()
+          .serve(FileMethods.PROBE, _ -> CompletableFuture.completedFuture(status));
+    }
+
+    fixture.startMaster();
+    fixture.waitUntil(this::isHealthy);
+
+    assertThat(ShardLayouts.getServerNames(fixture.getRecord(fileId).getShards()))
+        .hasSize(oldServerCount == 1 ? 7 : 0)
+        .noneMatch(name -> oldNodes.stream().anyMatch(node -> node.name.equals(name)));
     fixture.assertContents();
   }
 
