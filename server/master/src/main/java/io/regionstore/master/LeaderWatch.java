@@ -66,6 +66,9 @@ final class LeaderWatch {
     /** {@code isCutOff} while the leader is connected with most region servers, and this is not. */
     void handleConnectivity(boolean isCutOff);
 
+    /** {@code isCutOff} while this standby reaches too few file servers for an activation. */
+    void handleFileServerConnectivity(boolean isCutOff);
+
     /** The region server process at {@code address} may have failed with the leader. */
     void handleSilentServer(Address address);
 
@@ -81,6 +84,7 @@ final class LeaderWatch {
 
   private final ProcessContext context;
   private final EventLoop loop;
+  private final FileServiceClient fileService;
   private final FailoverProbes probes;
   private final FailureDetector detector;
   private final Address leaderAddress;
@@ -114,6 +118,7 @@ final class LeaderWatch {
       MasterRecord leader,
       Listener listener) {
     this.context = context;
+    this.fileService = fileService;
     probes = new FailoverProbes(context, fileService);
     leaderAddress = Address.parse(leader.getAddress());
     this.listener = listener;
@@ -148,6 +153,7 @@ final class LeaderWatch {
       relay.findLastResponse().ifPresent(response -> leaderInfo = response);
     }
     compareConnectivity();
+    listener.handleFileServerConnectivity(!fileService.getDirectory().reachesWriteQuorum());
     if (detector.isUnusuallyLate(leaderAddress) || isSuccessorDue() || holdsNoTerm || isRefusing) {
       probeOtherProcesses();
       reportIfFailed();

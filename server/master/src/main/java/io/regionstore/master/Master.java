@@ -235,6 +235,9 @@ public final class Master implements Service {
     if (!election.isActiveMasterKnown()) {
       return Optional.of("it knows of no active master");
     }
+    if (election.isStandbyWithoutFileServers()) {
+      return Optional.of("it reaches too few file servers for a log");
+    }
     if (election.isStandbyCutOff()) {
       return Optional.of("it is cut off from most region servers");
     }

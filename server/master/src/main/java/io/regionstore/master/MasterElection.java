@@ -126,6 +126,7 @@ final class MasterElection {
   private Role role = new Standby(ClusterInfo.getDefaultInstance());
   private boolean isHandingOver;
   private boolean isCutOffFromServers;
+  private boolean isCutOffFromFileServers;
   private int timeoutDoublings;
   private int failedHealthCheckCount;
   private long lastWatchedNanos;
@@ -194,6 +195,11 @@ final class MasterElection {
   /** Returns whether this master is a standby that could not serve most region servers. */
   boolean isStandbyCutOff() {
     return role instanceof Standby && isCutOffFromServers;
+  }
+
+  /** Returns whether this master is a standby that would fail to activate for lack of a log. */
+  boolean isStandbyWithoutFileServers() {
+    return role instanceof Standby && isCutOffFromFileServers;
   }
 
   /** Completes at the end of the activation in progress, if any, or after a timeout. */
@@ -499,6 +505,11 @@ final class MasterElection {
     @Override
     public void handleConnectivity(boolean isCutOff) {
       isCutOffFromServers = isCutOff;
+    }
+
+    @Override
+    public void handleFileServerConnectivity(boolean isCutOff) {
+      isCutOffFromFileServers = isCutOff;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.regionstore.regionserver;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.BoolValue;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 
 /**
  * Responds to the master for all shards of a process, on the event loop of shard 0. A response
@@ -28,7 +30,9 @@ import java.util.function.BiFunction;
  */
 final class HeartbeatResponder {
   private record Shard(
-      EventLoop loop, BiFunction<HeartbeatRequest, ShardHeartbeat, ShardStatus.Builder> handler) {}
+      EventLoop loop,
+      BiFunction<HeartbeatRequest, ShardHeartbeat, ShardStatus.Builder> handler,
+      BooleanSupplier reachesFileServers) {}
 
   private final ProcessContext process;
   private final EventLoop loop;
@@ -52,9 +56,11 @@ final class HeartbeatResponder {
    */
   void addShard(
       ProcessContext shard,
-      BiFunction<HeartbeatRequest, ShardHeartbeat, ShardStatus.Builder> handler) {
+      BiFunction<HeartbeatRequest, ShardHeartbeat, ShardStatus.Builder> handler,
+      BooleanSupplier reachesFileServers) {
     shardsByIndex.put(
-        shard.address().shardIndex(), new Shard(shard.environment().getEventLoop(), handler));
+        shard.address().shardIndex(),
+        new Shard(shard.environment().getEventLoop(), handler, reachesFileServers));
   }
 
   void start() {
@@ -107,6 +113,10 @@ final class HeartbeatResponder {
 
   /** A rejected certificate is a response of the peer, and a refused connection is none. */
   private CompletableFuture<BoolValue> probePeer(ProbePeerRequest request) {
+    if (request.getRequiresFileServers()
+        && !requireNonNull(shardsByIndex.get(0)).reachesFileServers.getAsBoolean()) {
+      return completedFuture(BoolValue.of(false));
+    }
     return LivenessProbe.sendProbe(
             process.transport(),
             Address.parse(request.getAddress()),

@@ -143,7 +143,7 @@ public final class RegionServer implements Service {
     trafficGate =
         new TrafficGate(
             process.environment().getEventLoop(), rateLimiter, tableLabels, this::findTableName);
-    heartbeatResponder.addShard(process, this::respondToHeartbeat);
+    heartbeatResponder.addShard(process, this::respondToHeartbeat, this::reachesFileServers);
   }
 
   @Override
@@ -329,6 +329,10 @@ public final class RegionServer implements Service {
     var host =
         new RegionHost(process, processBudgets, log, logService, fileService, master, cluster);
     return new Incarnation(log, host, host.startReplicator(sourceClients), barrierProbe);
+  }
+
+  private boolean reachesFileServers() {
+    return fileService.getDirectory().reachesWriteQuorum();
   }
 
   private ShardStatus.Builder respondToHeartbeat(HeartbeatRequest request, ShardHeartbeat shard) {

@@ -90,7 +90,8 @@ final class Connection {
     pendingCalls.add(call);
     simulation
         .getNetwork()
-        .applyRules(new Message(client.getAddress(), destination, call.method, false))
+        .applyRules(
+            new Message(client.getAddress(), destination, call.method, false, request.length))
         .ifPresentOrElse(delay -> call.sendRequest(request, delay), call::scheduleReset);
   }
 
@@ -278,7 +279,7 @@ final class Connection {
           () -> replies.send(Duration.ZERO, byteCount, () -> client.deliverTask(completion));
       simulation
           .getNetwork()
-          .applyRules(new Message(destination, client.getAddress(), method, true))
+          .applyRules(new Message(destination, client.getAddress(), method, true, byteCount))
           .ifPresentOrElse(
               delay -> {
                 if (delay.isZero()) {

@@ -10,7 +10,11 @@ import java.util.function.Predicate;
 public final class NetworkRule {
   /** A request or reply, travelling from {@code source} to {@code destination}. */
   public record Message(
-      Address source, Address destination, RpcMethod<?, ?> method, boolean isReply) {}
+      Address source,
+      Address destination,
+      RpcMethod<?, ?> method,
+      boolean isReply,
+      int byteCount) {}
 
   private final Predicate<Message> selector;
   private final Optional<Duration> delay;

@@ -124,6 +124,12 @@ public final class ServerDirectory {
         .toList();
   }
 
+  /** Returns whether enough servers for a log have responded to their last probes. */
+  public boolean reachesWriteQuorum() {
+    return serversByName.values().stream().filter(RemoteServer::isResponsive).count()
+        >= FileRecords.WRITE_QUORUM;
+  }
+
   /** Returns the time in which a client probes each of {@code serverCount} servers once. */
   public static Duration computeProbeCycleDuration(int serverCount) {
     return POLL_INTERVAL.multipliedBy(Math.ceilDiv(serverCount, PROBES_PER_POLL));

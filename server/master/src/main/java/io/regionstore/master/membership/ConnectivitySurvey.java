@@ -1,5 +1,6 @@
 package io.regionstore.master.membership;
 
+import com.google.protobuf.ByteString;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.ProbePeerRequest;
@@ -10,15 +11,18 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Finds the region server processes that this master can call and be called by. The active master
- * and its standbys use the same test, which needs no file server or coordinator, so their results
- * differ only by their links.
+ * Finds the region server processes that this master can call and be called by, and that reach the
+ * file servers. The active master and its standbys use the same test, for which they call no file
+ * server or coordinator, so their results differ only by their links.
  */
 public final class ConnectivitySurvey {
   /** How long a success counts, and how long a difference between two masters must last. */
   public static final Duration WINDOW = Duration.ofSeconds(2);
 
   private static final Duration INTERVAL = WINDOW.dividedBy(4);
+
+  /** Exceeds an MTU of 1,500 bytes, so that a link that drops full packets fails the probe. */
+  private static final ByteString PADDING = ByteString.copyFrom(new byte[2_048]);
 
   private final ProcessContext context;
   private final Map<Address, Long> successNanosByAddress = new HashMap<>();
@@ -40,6 +44,8 @@ public final class ConnectivitySurvey {
         ProbePeerRequest.newBuilder()
             .setAddress(context.address().toString())
             .setTimeoutMillis(WINDOW.toMillis())
+            .setRequiresFileServers(true)
+            .setPadding(PADDING)
             .build();
     for (Address address : addresses) {
       var _ =

@@ -15,24 +15,29 @@ import java.util.stream.Collectors;
  * ConnectivitySurvey} only while the heartbeats show no working link to most region servers.
  */
 public final class LeaderConnectivity {
-  /** Limits the addresses of processes that have left, which may only be cut off. */
+  /** Limits the addresses of unregistered processes, which may only be cut off. */
   private static final int MAX_FORMER_ADDRESS_COUNT = 64;
 
   private final MasterTerm term;
   private final ServerRegistry registry;
   private final FailureDetector detector;
+  private final HealthPolicy policy;
+  private final ServerDiscovery discovery;
   private final ConnectivitySurvey survey;
 
-  /** The processes of this term, with those that the registry has dropped first. */
+  /** The processes known in this term, with those that are not in the registry first. */
   private final SequencedSet<Address> addresses = new LinkedHashSet<>();
 
   private Optional<ServerConnectivity> report = Optional.empty();
   private long lastConnectedNanos;
 
-  LeaderConnectivity(MasterTerm term, ServerRegistry registry, FailureDetector detector) {
+  LeaderConnectivity(
+      MasterTerm term, ServerRegistry registry, FailureDetector detector, HealthPolicy policy) {
     this.term = term;
     this.registry = registry;
     this.detector = detector;
+    this.policy = policy;
+    discovery = new ServerDiscovery(term.getContext());
     survey = new ConnectivitySurvey(term.getContext());
     lastConnectedNanos = term.getNowNanos();
   }
@@ -57,10 +62,12 @@ public final class LeaderConnectivity {
         registry.listProcesses().stream()
             .filter(process -> process.isJoined() && !detector.isSuspect(process.address))
             .filter(it -> it.shards.stream().noneMatch(s -> s.getStatus().getIsDisconnected()))
+            .filter(it -> it.shards.stream().noneMatch(policy::isStalled))
             .map(process -> process.address)
             .collect(Collectors.toSet());
     report = Optional.empty();
     if (2 * healthyAddresses.size() < Math.max(1, recentAddresses.size())) {
+      discovery.discoverServers(addresses::addLast);
       List<Address> doubtfulAddresses =
           addresses.stream().filter(address -> !healthyAddresses.contains(address)).toList();
       survey.surveyServers(doubtfulAddresses);

@@ -107,7 +107,7 @@ public final class ServerMonitor {
             new MasterObservations(term, store, probes.getFileService()),
             term.getSetting(MasterSettings.FAILURE_TIMEOUT));
     fenceGate = new FenceGate(term, registry, detector);
-    connectivity = new LeaderConnectivity(term, registry, detector);
+    connectivity = new LeaderConnectivity(term, registry, detector, policy);
     replayPeriod = new ReplayPeriod(term::getNowNanos);
   }
 

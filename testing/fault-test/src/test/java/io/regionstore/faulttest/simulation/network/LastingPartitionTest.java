@@ -268,21 +268,66 @@ class LastingPartitionTest {
   }
 
   @Test
-  @Tag("expected-failure")
-  void startsNewClusterWhoseFirstMasterNoServerCanCall() {
-    simulation = new Simulation(1);
-    network = simulation.getNetwork();
-    var cluster = new SimulatedCluster(simulation, Map.of());
-    servers = cluster.getNodes(Node.Role.REGION_SERVER);
-    servers.forEach(server -> server.getProcess().kill());
-    simulation.runFor(Duration.ofSeconds(5));
-    leader = cluster.getActiveMaster();
+  void replacesLeaderWhoseOnlyServerReachesNoFileServer() {
+    startCluster(/* seed= */ 1, /* serverCount= */ 2, /* masterCount= */ 2);
+    setLinks(leader, List.of(servers.getLast()), Link.DROPPING, Link.DROPPING);
+    simulation.runFor(Duration.ofSeconds(8));
+    assertThat(script.cluster.getActiveMaster()).isEqualTo(leader);
 
-    setLinks(leader, servers, Link.DROPPING, Link.DROPPING);
-    servers.forEach(Node::start);
+    List<Node> fileServers = script.cluster.getNodes(Node.Role.FILE_SERVER);
+    setLinks(servers.getFirst(), fileServers, Link.DROPPING, Link.DROPPING);
+
+    assertServesWithStableTerm();
+    assertThat(script.cluster.getActiveMaster()).isEqualTo(standby);
+  }
+
+  @Test
+  void keepsTermIfNoServerOfEitherMasterReachesFileServers() {
+    startCluster(/* seed= */ 1, /* serverCount= */ 2, /* masterCount= */ 2);
+    setLinks(leader, List.of(servers.getLast()), Link.DROPPING, Link.DROPPING);
+    setLinks(standby, List.of(servers.getFirst()), Link.DROPPING, Link.DROPPING);
+    List<Node> fileServers = script.cluster.getNodes(Node.Role.FILE_SERVER);
+    servers.forEach(server -> setLinks(server, fileServers, Link.DROPPING, Link.DROPPING));
+    simulation.runFor(Duration.ofSeconds(15));
+    long term = readTerm();
+
     simulation.runFor(Duration.ofSeconds(60));
 
-    assertThat(cluster.getActiveMaster()).isEqualTo(leader);
+    assertThat(readTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void replacesLeaderWhoseLargeMessagesReachNoServer() {
+    startCluster();
+    List<Long> epochs = listEpochs();
+
+    // Every heartbeat counts as large, as while it carries a large schema.
+    network.dropMessages(
+        message ->
+            message.source().equals(leader.getAddress())
+                && (message.byteCount() > 1_280
+                    || message.method().equals(ClusterMethods.HEARTBEAT))
+                && servers.stream()
+                    .anyMatch(it -> it.getAddress().host().equals(message.destination().host())));
+
+    simulation.runFor(Duration.ofSeconds(8));
+    assertThat(script.cluster.getActiveMaster()).isEqualTo(standby);
+    assertServesWithStableTerm();
+    assertThat(listEpochs()).isEqualTo(epochs);
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void replacesLeaderWhoseHeartbeatResponsesAreLost() {
+    startCluster();
+
+    network.dropMessages(
+        message ->
+            message.destination().equals(leader.getAddress())
+                && message.method().equals(ClusterMethods.HEARTBEAT));
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(script.cluster.getActiveMaster()).isEqualTo(leader);
   }
 
   @Test
