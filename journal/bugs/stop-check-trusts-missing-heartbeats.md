@@ -17,6 +17,6 @@ A coordinator that reports a quorum was rejected as evidence in place of a major
 
 **Cost.** Without a majority, `node list` says `unknown` where it said `down`, and two tests changed with that. A standby makes ten more calls a second. Nothing was measured.
 
-**Remains.** A server of 0.4.0 that handles the request still gives the old answer. The check does not know the links among the coordinators, so it can allow the stop of the one through which the other two are connected.
+**Remains.** A server of 0.4.0 that handles the request still gives the old answer. Three further triggers were fixed later: [a standby without file servers](stop-check-trusts-standby-without-file-servers.md), [partitioned coordinators](stop-check-allows-stop-of-bridging-coordinator.md) and [a firewall's refusal](stop-check-takes-firewall-refusal-for-exit.md).
 
 **Tests.** `PartitionedViewTest`, and `StopCheckerTest#refusesStopOfOneOfLastTwoFileServersWithSpace`.

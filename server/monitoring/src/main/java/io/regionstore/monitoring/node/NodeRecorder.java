@@ -107,7 +107,10 @@ final class NodeRecorder {
   }
 
   private static NodeRecord createRecord(NodeHeartbeat heartbeat) {
-    NodeRecord.Builder record = NodeRecord.newBuilder().setIdentity(heartbeat.getIdentity());
+    NodeRecord.Builder record =
+        NodeRecord.newBuilder()
+            .setIdentity(heartbeat.getIdentity())
+            .setStartNanos(heartbeat.getStartNanos());
     if (heartbeat.getIdentity().getRole() == NodeRole.GATEWAY) {
       record.setGatewayRelease(heartbeat.getRelease());
     }

@@ -109,7 +109,7 @@ public final class NodeServices {
     var declarer = new LossDeclarer(context, registry, queries, coordinatorAdmin);
     transport.serve(AdminMethods.LIST_NODES, _ -> queries.listNodes());
     transport.serve(AdminMethods.LIST_NODE_WAITS, _ -> queries.listWaits());
-    var stopChecker = new StopChecker(context, queries);
+    var stopChecker = new StopChecker(context, registry, queries);
     transport.serve(
         OperatorMethods.CHECK_NODE_STOP,
         AuditLog.wrapHandler(

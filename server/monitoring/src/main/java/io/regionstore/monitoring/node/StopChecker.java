@@ -5,6 +5,7 @@ import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.protocol.NodeIdentity;
+import io.regionstore.protocol.NodeRecord;
 import io.regionstore.protocol.NodeRole;
 import io.regionstore.protocol.NodeRoles;
 import io.regionstore.protocol.NodeStates;
@@ -18,6 +19,7 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -37,10 +39,12 @@ final class StopChecker {
   }
 
   private final ProcessContext context;
+  private final NodeRegistry registry;
   private final NodeQueries queries;
   private final StopReservations reservations;
 
-  StopChecker(ProcessContext context, NodeQueries queries) {
+  StopChecker(ProcessContext context, NodeRegistry registry, NodeQueries queries) {
+    this.registry = registry;
     this.context = context;
     this.queries = queries;
     reservations = new StopReservations(context.coordinationStore());
@@ -55,6 +59,7 @@ final class StopChecker {
                     .listNodes()
                     .thenCompose(nodes -> evaluateStop(nodeName, nodes.getNodesList(), observation))
                     .thenCompose(check -> addSpaceReasons(check, observation.later))
+                    .thenCompose(check -> addLinkReasons(check, observation.later))
                     .thenCompose(check -> reserveIfAllowed(check, observation.later)));
   }
 
@@ -69,13 +74,31 @@ final class StopChecker {
         .thenApply(reasons -> check.toBuilder().addAllReasons(reasons).build());
   }
 
-  private CompletableFuture<NodeStopCheck> reserveIfAllowed(
-      NodeStopCheck check, Liveness liveness) {
-    if (check.getReasonsCount() > 0 || NodeStates.hasExited(check)) {
+  private CompletableFuture<NodeStopCheck> addLinkReasons(NodeStopCheck check, Liveness liveness) {
+    NodeIdentity target = check.getNode().getIdentity();
+    if (check.getReasonsCount() > 0
+        || NodeStates.hasExited(check)
+        || target.getRole() != NodeRole.COORDINATOR) {
       return CompletableFuture.completedFuture(check);
     }
+    return CoordinatorLinkCheck.listReasons(context.transport(), liveness, target.getName())
+        .thenApply(reasons -> check.toBuilder().addAllReasons(reasons).build());
+  }
+
+  /** A refusal may be a firewall's, so a node that seems to have exited gets a reservation too. */
+  private CompletableFuture<NodeStopCheck> reserveIfAllowed(
+      NodeStopCheck check, Liveness liveness) {
+    if (check.getReasonsCount() > 0) {
+      return CompletableFuture.completedFuture(check);
+    }
+    NodeIdentity target = check.getNode().getIdentity();
+    Optional<NodeRecord> refusingNode =
+        registry.getCachedRecords().stream()
+            .filter(record -> record.getIdentity().getName().equals(target.getName()))
+            .findFirst()
+            .filter(_ -> NodeStates.hasExited(check));
     return reservations
-        .reserveOrFindHolder(check.getNode().getIdentity(), liveness)
+        .reserveOrFindHolder(target, refusingNode, liveness)
         .thenApply(
             holderName ->
                 check.toBuilder()

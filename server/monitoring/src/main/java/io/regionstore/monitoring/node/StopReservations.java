@@ -6,6 +6,7 @@ import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.StoredMessages;
 import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.protocol.NodeIdentity;
+import io.regionstore.protocol.NodeRecord;
 import io.regionstore.protocol.NodeRoles;
 import io.regionstore.protocol.OperatorMethods;
 import io.regionstore.protocol.StopReservationRecord;
@@ -29,8 +30,11 @@ final class StopReservations {
 
   /**
    * Takes or renews the reservation of {@code node}, or returns the name of the peer that has it.
+   * {@code refusingNode} is the record of {@code node} if that refuses connections. The reservation
+   * then holds only for the recorded process, so that a restart delays no other check.
    */
-  CompletableFuture<Optional<String>> reserveOrFindHolder(NodeIdentity node, Liveness liveness) {
+  CompletableFuture<Optional<String>> reserveOrFindHolder(
+      NodeIdentity node, Optional<NodeRecord> refusingNode, Liveness liveness) {
     String path = PATH + NodeRoles.formatRole(node.getRole());
     return store
         .read(path)
@@ -49,14 +53,20 @@ final class StopReservations {
                 return completedFuture(holderName);
               }
               byte[] value =
-                  createRecord(holderName.orElse(node.getName()), liveness).toByteArray();
+                  refusingNode
+                      .filter(_ -> holder.isEmpty())
+                      .map(StopReservations::createRefusalRecord)
+                      .orElseGet(() -> createRecord(holderName.orElse(node.getName()), liveness))
+                      .toByteArray();
               CompletableFuture<Boolean> write =
                   stored.isPresent()
                       ? store.compareAndSet(path, stored.get().version(), value)
                       : store.create(path, value);
               return write.thenCompose(
                   isStored ->
-                      isStored ? completedFuture(holderName) : reserveOrFindHolder(node, liveness));
+                      isStored
+                          ? completedFuture(holderName)
+                          : reserveOrFindHolder(node, refusingNode, liveness));
             });
   }
 
@@ -70,9 +80,19 @@ final class StopReservations {
         .build();
   }
 
+  private static StopReservationRecord createRefusalRecord(NodeRecord node) {
+    return StopReservationRecord.newBuilder()
+        .setNodeName(node.getIdentity().getName())
+        .setStartNanos(node.getStartNanos())
+        .setHasRefusedConnections(true)
+        .build();
+  }
+
   private static boolean isActive(StopReservationRecord record, Liveness liveness) {
     NodeHeartbeat heartbeat = liveness.heartbeatsByName().get(record.getNodeName());
     return heartbeat != null
+        && (!record.getHasRefusedConnections()
+            || heartbeat.getStartNanos() == record.getStartNanos())
         && (!hasStarted(record)
             || (heartbeat.getStartNanos() == record.getStartNanos()
                 && heartbeat.getSequenceNumber() < record.getExpirySequenceNumber()));

@@ -100,6 +100,56 @@ class PartitionedViewTest extends NodeClusterFixture {
     assertThat(listReasons(activeName, activeName)).isEmpty();
   }
 
+  @Test
+  void refusesStopOfMasterWhoseStandbyIsCutOffFromFileServers() {
+    boolean isFirstActive = !mastersByName.get("master-1").listClockVoters().isEmpty();
+    String activeName = isFirstActive ? "master-1" : "master-2";
+    Address standby = getAddress(isFirstActive ? "master-2" : "master-1");
+    NODE_NAMES.stream()
+        .filter(name -> name.startsWith("file-server"))
+        .forEach(name -> simulation.getNetwork().partition(standby, getAddress(name)));
+    runForSeconds(6);
+
+    assertThat(listReasons(activeName, activeName))
+        .singleElement()
+        .asString()
+        .startsWith("0 other master processes are ready");
+    simulation.getNetwork().healAll();
+    runForSeconds(6);
+    assertThat(listReasons(activeName, activeName)).isEmpty();
+  }
+
+  @Test
+  void refusesStopOfCoordinatorThatConnectsOtherTwo() {
+    simulation.getNetwork().partition(getAddress("coordinator-2"), getAddress("coordinator-3"));
+    runForSeconds(6);
+
+    assertThat(listReasons("master-1", "coordinator-1"))
+        .containsExactly(
+            "coordinator-2 gets no heartbeats from coordinator-3",
+            "coordinator-3 gets no heartbeats from coordinator-2");
+    assertThat(listReasons("master-1", "coordinator-2")).isEmpty();
+  }
+
+  @Test
+  void reservesStopOfRunningNodeThatRefusesConnections() {
+    Address address = getAddress("file-server-2");
+    for (String peer : NODE_NAMES.stream().filter(it -> !it.equals("file-server-2")).toList()) {
+      simulation.getNetwork().refuseConnections(address, getAddress(peer));
+      simulation.getNetwork().refuseConnections(getAddress(peer), address);
+    }
+    runForSeconds(6);
+    assertThat(listReasons("master-1", "file-server-2")).isEmpty();
+
+    simulation.getNetwork().healAll();
+    runForSeconds(5);
+
+    assertThat(listReasons("master-1", "file-server-1"))
+        .containsExactly("a check in the last 30 s has reserved the stop of file-server-2");
+    runForSeconds(30);
+    assertThat(listReasons("master-1", "file-server-1")).isEmpty();
+  }
+
   private void partitionFirstHost(boolean isRefusing) {
     for (String name : FIRST_HOST_NAMES) {
       simulation.getCoordination().partition(getAddress(name));
