@@ -248,6 +248,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [`--start-time 20260922` is read as microseconds](bugs/compact-date-is-read-as-microseconds.md)
 - [After a restart and a rule change, a compaction returns an expired version](bugs/compaction-after-restart-returns-expired-version.md)
 - [`table compact` succeeds without compacting a region that moves and returns](bugs/compaction-is-skipped-when-a-region-moves-and-returns.md)
+- [`complete_until` stops while a replica's region is on a server of 0.4.0](bugs/complete-until-stops-on-old-region-server.md)
 - [Concurrent aggregates exhausted the gateway's heap](bugs/concurrent-aggregates-exhaust-gateway-heap.md)
 - [Eight backup jobs ended every master](bugs/concurrent-backup-jobs-exhaust-master-heap.md)
 - [Concurrent loads ended a region server with many shards](bugs/concurrent-loads-exhaust-heap.md)
@@ -411,6 +412,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A recycled store file kept the end of a deleted one](bugs/recycled-file-keeps-deleted-bytes.md)
 - [A refused clone or undrop has taken effect](bugs/refused-clone-takes-effect.md)
 - [A file server behind a rejecting firewall gets no relay](bugs/refused-file-server-gets-no-relay.md)
+- [A refused promotion leaves the replica stopped](bugs/refused-promotion-stops-replica.md)
 - [Batches that the gateway rejects keep their streams and exhaust the Java client's memory](bugs/rejected-batches-retain-client-memory.md)
 - [On full disks, a rejected drain led to a takeover that exhausted the reserve](bugs/rejected-drain-exhausts-reserve.md)
 - [Raising an age limit returned rows that reads had omitted](bugs/relaxed-age-limit-returns-expired-rows.md)
@@ -524,6 +526,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A scan with a time range got every region server declared dead](bugs/time-range-scan-gets-server-declared-dead.md)
 - [With TLS, a client gives up on a paused seed after 2 s instead of `connectTimeout`](bugs/tls-client-ignores-connect-timeout.md)
 - [With TLS, an open console stays on an error page](bugs/tls-console-stays-on-error-page.md)
+- [A token misses a return to a copy after a rolling upgrade](bugs/token-misses-return-to-copy-after-rolling-upgrade.md)
 - [A metadata commit was logged in part, and a table lost its regions](bugs/torn-metadata-commit.md)
 - [Transient read errors made file servers discard intact replicas](bugs/transient-read-errors-destroy-replicas.md)
 - [`import` reads the year `99` as 2099](bugs/two-digit-year-lands-in-future.md)
@@ -542,6 +545,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [The steps for reverting an upgrade omitted the journal directories](bugs/upgrade-copy-omits-journals.md)
 - [After an upgrade from 0.1.0, expired cells count toward the row size limit](bugs/upgrade-counts-expired-cells-in-row-size.md)
 - [After an upgrade from 0.2.0, a current client is rejected as old](bugs/upgraded-client-is-rejected-as-old.md)
+- [A replica that is upgraded after its source can miss the source's return to a copy](bugs/upgraded-replica-misses-return-to-copy.md)
 - [A version delete brings back an expired version](bugs/version-delete-reveals-expired-version.md)
 - [While every log waited for disk space, a dead server's regions got no owner](bugs/waiting-logs-prevent-takeover.md)
 - [On full disks, one waiting write stops all reads of large rows](bugs/waiting-write-stops-reads-of-large-rows.md)
