@@ -358,6 +358,9 @@ One entry per bug: its trigger, its cause and the fix.
 - [One lost response failed a backup job](bugs/lost-response-fails-backup-job.md)
 - [Malformed JSON was aggregated](bugs/malformed-json-is-aggregated.md)
 - [A table of 256 families stalls its region server](bugs/many-families-stall-compaction-planning.md)
+- [A master whose large packets reach no region server keeps its term](bugs/master-keeps-term-behind-mtu-black-hole.md)
+- [A master without region servers keeps its term beside an unregistered one](bugs/master-keeps-term-beside-unregistered-server.md)
+- [A master keeps its term although its only region server cannot write](bugs/master-keeps-term-with-only-a-stalled-server.md)
 - [A working master resigned for a standby with the same partition](bugs/master-resigns-for-partitioned-standby.md)
 - [The restart of a partitioned standby made the working master resign](bugs/master-resigns-for-starting-standby.md)
 - [A merged region rejected every write](bugs/merged-region-rejects-all-writes.md)
@@ -366,6 +369,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A coordinator that was declared lost and moved was listed as down](bugs/moved-coordinator-is-listed-as-down.md)
 - [Running processes counted as stopped after the coordinators had moved](bugs/moved-coordinators-hide-running-processes.md)
 - [A timestamp in nanoseconds hides every later write](bugs/nanoseconds-hide-later-writes.md)
+- [A new master stalled shard repair while a file server ran 0.4.0](bugs/new-master-stalls-repair-on-old-file-servers.md)
 - [No critical alert fires with two of three file servers down](bugs/no-critical-alert-without-file-server-quorum.md)
 - [No tool named the file servers for which a master's activation waited](bugs/no-tool-names-servers-that-activation-reads.md)
 - [Google's Node client read corrupt text from values above 1 MiB](bugs/node-client-reads-corrupt-text.md)
@@ -381,6 +385,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [One absent ZooKeeper record deleted replicas, logs and files](bugs/one-absent-record-deletes-data.md)
 - [One host's boot clock moves all timestamps](bugs/one-boot-clock-moves-timestamps.md)
 - [Oversized regions of one row stop all splits by size on their shard](bugs/one-row-regions-starve-splits.md)
+- [An outage of two file servers filled the other disks](bugs/outage-of-two-servers-fills-the-other-disks.md)
 - [A split stalls for over 2 s although every role has its quorum](bugs/overlapping-faults-prolong-failure-detection.md)
 - [One oversized administrative request killed both masters](bugs/oversized-request-kills-masters.md)
 - [A reboot of some hosts needs `clock confirm`](bugs/partial-reboot-leaves-time-unconfirmed.md)
@@ -510,7 +515,10 @@ One entry per bug: its trigger, its cause and the fix.
 - [A corrected step back after a long downtime returns expired cells](bugs/step-back-after-long-downtime.md)
 - [After a downtime, puts during a step back expire at the correction](bugs/step-back-after-restart-loses-new-puts.md)
 - [A corrected step back returns expired cells permanently](bugs/step-back-at-finalization.md)
+- [`node check-stop` allows the stop of the coordinator that connects the other two](bugs/stop-check-allows-stop-of-bridging-coordinator.md)
+- [`node check-stop` takes a firewall's refusal for an exit](bugs/stop-check-takes-firewall-refusal-for-exit.md)
 - [`node check-stop` allows a stop that ends all service](bugs/stop-check-trusts-missing-heartbeats.md)
+- [`node check-stop` allows the stop of the only master that reaches the file servers](bugs/stop-check-trusts-standby-without-file-servers.md)
 - [A cluster-wide duration such as `90M` is ignored after the upgrade](bugs/stored-duration-is-ignored-after-upgrade.md)
 - [A scan of stored keys ignored its filter, columns and time range](bugs/stored-keys-ignore-their-filter.md)
 - [Tokens and replicas mix two histories after a cluster returns to a copy](bugs/stream-mixes-histories-after-return-to-copy.md)

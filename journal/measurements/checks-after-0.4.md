@@ -48,6 +48,8 @@ These come from reading the code. None was reproduced.
 
 - A background change of a schema, as by a replica or a restore, lets a cut-off master fence servers.
 - The limit on an activation doubles up to 640 s, also for a master that reaches no file server.
+- `node check-stop` tests the coordinators' RPC ports, so it misses a firewall that blocks only their quorum ports.
+- While one master runs 0.4.0, the two may rewrite the list of nodes once a second each.
 - A standby samples five region servers for its readiness, which may all be in one rack.
 - A process that outlives a restore of the coordinators has passed the restart check already.
 - The restart check passes on any status of a file server of 0.4.0, and skips a server that the old copy lists as declared lost.
