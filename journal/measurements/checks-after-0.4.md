@@ -3,6 +3,11 @@
 Models that wrote none of the fixes checked them on real processes, each for about 30 minutes. All shared one overloaded machine, so their durations mean little.
 Each bug that they found has an entry in [bugs/](../README.md#bugs). The fixes of those bugs had a rerun of the tester's script, but no further tester.
 
+## Rolling upgrade
+
+`scripts/test-rolling-upgrade` ran from 0.4.0 at 1,000 rows/s for 7 minutes, shortly before the last fixes of partitions and of repair. It killed a region server of each build, upgraded, downgraded, and began the second upgrade.
+No operation failed, and the audit of 447,171 rows found no violation. The load was too short for the overloaded machine, so the script ended with an error once the load had dropped its table. The steps after the second upgrade did not run.
+
 ## Not measured
 
 - The main job's rate, and whether its files per region level off.
