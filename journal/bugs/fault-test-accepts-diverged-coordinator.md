@@ -9,13 +9,13 @@ That ignored the records that appeared later, and never required one consistent 
 
 ## Fix
 
-All trees must again be equal in one sample, and a record that disappears during a read voids that sample. With `--replica`, the masters and region servers are paused first. The power loss of all processes follows in any case.
+All trees must again be equal in one sample, and a record that disappears during a read voids that sample. With `--replica`, the masters and region servers are paused for the comparison, and run again before the power loss of all processes. The first version left them paused, so that it interrupted none of their writes.
 
 Excusing the records that were written during a sample, by their transaction ids, was rejected: it is still weaker for a record that is written all the time.
 
 ## Cost
 
-With `--replica`, the final power loss meets paused writers.
+A run with `--replica` lasts one round interval longer.
 
 ## Test
 

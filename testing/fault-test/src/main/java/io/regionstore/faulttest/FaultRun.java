@@ -50,7 +50,7 @@ final class FaultRun {
       BiPredicate<FaultKind, ProcessStatus> isExempt) {}
 
   interface Step {
-    void run() throws IOException;
+    void run() throws IOException, InterruptedException;
   }
 
   private final FaultyCluster cluster;
@@ -111,9 +111,14 @@ final class FaultRun {
         () -> {
           workload.awaitCleanup();
           if (hasReplica) {
-            pauseWriters();
+            signalWriters(Signal.STOP);
           }
           CoordinatorComparison.awaitEqualData(cluster.listProcesses(Role.COORDINATOR));
+          if (hasReplica) {
+            // The power loss must interrupt their writes.
+            signalWriters(Signal.CONT);
+            Thread.sleep(ROUND_INTERVAL);
+          }
           checkForCrashes();
           // The audit then reads from the disks alone, after all deletions.
           cluster.cutPower(cluster.listProcesses(), random.nextLong());
@@ -130,10 +135,10 @@ final class FaultRun {
   }
 
   /** A cluster with a replica never stops writing, so its coordinators' trees are rarely equal. */
-  private void pauseWriters() throws IOException {
+  private void signalWriters(Signal signal) throws IOException {
     for (Role role : List.of(Role.MASTER, Role.REGION_SERVER)) {
       for (ProcessStatus process : cluster.listProcesses(role)) {
-        cluster.signalProcess(process.name(), Signal.STOP);
+        cluster.signalProcess(process.name(), signal);
       }
     }
   }
