@@ -31,11 +31,11 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TransferCommandsTest {
   private static final String EXPORT_HEADER = "key,family,qualifier,timestamp,value\n";
@@ -227,17 +227,26 @@ class TransferCommandsTest {
     assertThat(cluster.execute("export deliberate-copy").expectSuccess()).isEqualTo(expectedExport);
   }
 
-  @Test
-  @Tag("expected-failure")
-  void writesNoCellOfExportedCsvRowWithBadRecord() throws IOException {
-    cluster.execute("table create partial --family f").expectSuccess();
-    String firstRecord = EXPORT_HEADER + "a,f,q,1,v\n";
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "bb,absent,q,1,v\nbb,f,r,1,v\n",
+        "bb,f,q\n",
+        "bb,f,r,1,cut valu",
+        "b",
+        "bb,f,r,1,\"cut, valu"
+      })
+  void writesNoCellOfExportedCsvRowWithBadRecord(String badRecords) throws IOException {
+    String name = "partial" + badRecords.length();
+    cluster.execute("table create " + name + " --family f").expectSuccess();
+    String intactRow = EXPORT_HEADER + "a,f,q,1,v\n";
+    String command = "import " + name + " " + writeFile(intactRow + "bb,f,p,1,v\n" + badRecords);
 
-    CommandResult result =
-        cluster.execute("import partial " + writeFile(firstRecord + "a,absent,q,1,v\n"));
-
-    assertThat(result.exitStatus()).isEqualTo(1);
-    assertThat(cluster.execute("export partial").expectSuccess()).isEqualTo(firstRecord);
+    for (String options : List.of(" --bulk", "")) {
+      assertThat(cluster.execute(command + options).exitStatus()).isEqualTo(1);
+      assertThat(cluster.execute("export " + name).expectSuccess()).doesNotContain("bb,");
+    }
+    assertThat(cluster.execute("export " + name).expectSuccess()).isEqualTo(intactRow);
   }
 
   @Test

@@ -114,12 +114,16 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
   }
 
   @Override
+  void checkRow(InputRow row) {
+    row.cells().forEach(this::checkTimestamp);
+  }
+
+  @Override
   void addRow(InputRow row) {
     Cell[] cells = row.cells().toArray(new Cell[0]);
     Arrays.sort(cells, cellOrder);
     packedCells.truncate(0);
     for (Cell cell : cells) {
-      checkTimestamp(cell);
       if (isExport) {
         reportFirstUnitMismatch(row.lineNumber(), cell.timestampMicros());
       }

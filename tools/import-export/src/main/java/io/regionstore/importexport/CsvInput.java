@@ -43,6 +43,7 @@ final class CsvInput {
 
   private final ColumnMapping mapping;
   private final CsvHeader header;
+  private final CellRecordBuffer cellRecords;
   private final Map<String, Integer> indexesByName = new HashMap<>();
   private final List<ValueColumn> valueColumns = new ArrayList<>();
 
@@ -68,7 +69,8 @@ final class CsvInput {
 
   private record ValueColumn(int index, ColumnMapping.Column column) {}
 
-  private CsvInput(ColumnMapping mapping, CsvHeader header) {
+  private CsvInput(ColumnMapping mapping, CsvHeader header, RowConsumer consumer) {
+    this.cellRecords = new CellRecordBuffer(consumer);
     this.mapping = mapping;
     this.header = header;
     this.indexColumnCount = (int) header.names().stream().takeWhile(String::isEmpty).count();
@@ -102,8 +104,14 @@ final class CsvInput {
   static void readRecords(
       BufferedReader input, LineEndTracker lineEnd, ColumnMapping mapping, RowConsumer consumer)
       throws IOException {
-    var csv = new CsvInput(mapping, findHeader(input, mapping, consumer));
-    csv.readBody(input, lineEnd, consumer);
+    var csv = new CsvInput(mapping, findHeader(input, mapping, consumer), consumer);
+    try {
+      csv.readBody(input, lineEnd, consumer);
+    } catch (IllegalArgumentException unreadable) {
+      csv.cellRecords.submitRow();
+      throw unreadable;
+    }
+    csv.cellRecords.submitRow();
     if (csv.hasSkippedIndexValue) {
       consumer.reportNote(
           "the first %d column(s) have no name, and were skipped as an index. Options can name the first one %s"
@@ -191,9 +199,11 @@ final class CsvInput {
       if (!submitRecord(lastRecord, consumer)) {
         return;
       }
+      // The unreadable record may belong to the row before it.
+      String firstSkipped = cellRecords.discardRow().map(line -> "line " + line).orElse("there");
       throw new IllegalArgumentException(
-          "the record after line %d has an unclosed or misplaced quote, is truncated, or is too long. Nothing from there on was imported"
-              .formatted(getLineNumber(lastRecord)),
+          "the record after line %d has an unclosed or misplaced quote, is truncated, or is too long. Nothing from %s on was imported"
+              .formatted(getLineNumber(lastRecord), firstSkipped),
           exception);
     }
     if (lineEnd.isLastLineUnterminated()) {
@@ -236,12 +246,12 @@ final class CsvInput {
   /** {@link Exporter} terminates every record. Other programs often omit the last terminator. */
   private void handleUnterminatedRecord(@Nullable CsvRecord record, RowConsumer consumer) {
     if (header.delimiter() == ',' && header.names().equals(Exporter.CSV_COLUMNS)) {
-      consumer.acceptRecord(
-          getLineNumber(record),
-          () -> {
-            throw new IllegalArgumentException(
-                "the export seems truncated, because this line has no line break at its end. Export again, or add the line break if the line is complete");
-          });
+      passRecord(
+          InputRecord.createBadRecord(
+              getLineNumber(record),
+              "the export seems truncated, because this line has no line break at its end. Export again, or add the line break if the line is complete"),
+          record == null ? List.of() : record.getFields(),
+          consumer);
     } else if (submitRecord(record, consumer)) {
       consumer.reportNote(
           "the input ends without a line break, and line %d was taken as complete"
@@ -254,7 +264,14 @@ final class CsvInput {
     List<String> fields = record == null ? List.of() : record.getFields();
     long lineNumber = getLineNumber(record);
     return fields.stream().allMatch(String::isBlank)
-        || consumer.acceptRecord(lineNumber, () -> parseRecord(lineNumber, fields));
+        || passRecord(
+            new InputRecord(lineNumber, () -> parseRecord(lineNumber, fields)), fields, consumer);
+  }
+
+  private boolean passRecord(InputRecord record, List<String> fields, RowConsumer consumer) {
+    return mapping.isExported()
+        ? cellRecords.addRecord(record, fields, requireNonNull(indexesByName.get("key")))
+        : consumer.acceptRecords(List.of(record));
   }
 
   /** Returns the header's line number if {@code record} is null. */

@@ -5,8 +5,9 @@ import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.PackedMutations;
 import io.regionstore.protocol.TimestampUnit;
 import io.regionstore.runtime.StoreException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 
 /** Checks each record, reports the bad ones, and stops the reading after too many. */
 abstract class ReportingConsumer implements RowConsumer {
@@ -26,23 +27,37 @@ abstract class ReportingConsumer implements RowConsumer {
     this.isExport = options.isExport();
   }
 
+  /** Throws as {@link #addRow} does, before any record of the same row is added. */
+  void checkRow(InputRow row) {}
+
   /** Takes a row within the limits. Throws {@link StoreException} to report it as bad. */
   abstract void addRow(InputRow row);
 
   abstract long getRowCount();
 
   @Override
-  public boolean acceptRecord(long lineNumber, Supplier<InputRow> parser) {
+  public boolean acceptRecords(List<InputRecord> records) {
+    long lineNumber = records.getFirst().lineNumber();
     if (errorCount.get() >= maxErrorCount) {
       stopLineNumber = lineNumber;
       return false;
     }
     try {
-      InputRow row = parser.get();
-      checkLimits(row);
-      addRow(row);
+      var rows = new ArrayList<InputRow>(records.size());
+      for (InputRecord record : records) {
+        lineNumber = record.lineNumber();
+        rows.add(record.parser().get());
+        checkLimits(rows.getLast());
+        checkRow(rows.getLast());
+      }
+      rows.forEach(this::addRow);
     } catch (IllegalArgumentException | StoreException exception) {
-      reportError(lineNumber, String.valueOf(exception.getMessage()));
+      String scope =
+          records.getFirst().lineNumber() == records.getLast().lineNumber()
+              ? ""
+              : " (lines %d to %d are one row, and were skipped)"
+                  .formatted(records.getFirst().lineNumber(), records.getLast().lineNumber());
+      reportError(lineNumber, exception.getMessage() + scope);
     }
     progress.update(getRowCount());
     return true;

@@ -1,5 +1,6 @@
 package io.regionstore.importexport;
 
+import java.util.List;
 import java.util.function.Supplier;
 
 /** Receives the records of a file, in order. */
@@ -10,7 +11,12 @@ interface RowConsumer {
    *
    * @return false if reading must stop
    */
-  boolean acceptRecord(long lineNumber, Supplier<InputRow> parser);
+  default boolean acceptRecord(long lineNumber, Supplier<InputRow> parser) {
+    return acceptRecords(List.of(new InputRecord(lineNumber, parser)));
+  }
+
+  /** As {@link #acceptRecord}, for the records of one row. It takes all of them or none. */
+  boolean acceptRecords(List<InputRecord> records);
 
   /** Reports a line that is not data. */
   void reportSkippedLine(long lineNumber, String text);

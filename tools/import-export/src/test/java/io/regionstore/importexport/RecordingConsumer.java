@@ -2,7 +2,6 @@ package io.regionstore.importexport;
 
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * Passes each valid record to {@code rowSink}, and adds errors and skipped lines to {@code
@@ -10,11 +9,13 @@ import java.util.function.Supplier;
  */
 record RecordingConsumer(Consumer<InputRow> rowSink, List<String> messages) implements RowConsumer {
   @Override
-  public boolean acceptRecord(long lineNumber, Supplier<InputRow> parser) {
-    try {
-      rowSink.accept(parser.get());
-    } catch (IllegalArgumentException exception) {
-      messages.add(lineNumber + ": " + exception.getMessage());
+  public boolean acceptRecords(List<InputRecord> records) {
+    for (InputRecord record : records) {
+      try {
+        rowSink.accept(record.parser().get());
+      } catch (IllegalArgumentException exception) {
+        messages.add(record.lineNumber() + ": " + exception.getMessage());
+      }
     }
     return true;
   }

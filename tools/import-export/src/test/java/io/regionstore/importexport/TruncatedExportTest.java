@@ -60,6 +60,11 @@ class TruncatedExportTest {
               || (!isCsv && text.lines().anyMatch(lines.getLast()::equals));
       int expectedRowCount =
           Math.max(0, lines.size() - (isCsv ? 1 : 0) - (isLastLineComplete ? 0 : 1));
+      // A record that has broken quoting has no known key, so the row before it may be
+      // incomplete.
+      if (isCsv && hasBrokenQuoting(lines.getLast())) {
+        expectedRowCount--;
+      }
 
       Outcome outcome = importPrefix(bytes, length, List.of());
 
@@ -81,6 +86,12 @@ class TruncatedExportTest {
         .singleElement()
         .asString()
         .startsWith("2: the export seems truncated");
+  }
+
+  /** A partial character is decoded as U+FFFD, which must not follow a closing quote. */
+  private static boolean hasBrokenQuoting(String line) {
+    return line.chars().filter(character -> character == '"').count() % 2 == 1
+        || line.endsWith("\"\uFFFD");
   }
 
   private static Outcome importPrefix(byte[] bytes, int length, List<String> keyColumns)
