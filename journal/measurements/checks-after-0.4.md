@@ -63,10 +63,8 @@ These come from reading the code. None was reproduced.
 
 ### Clients and the gateway
 
-- A Spark job pins no table id, so a read across a drop and a new table of that name has rows of both.
 - A Kafka transformation such as `Cast` to a string hides a changed number from the sink. The sink also rejects a real `-1` beside an unmapped `18446744073709551615`.
 - A change reader can refuse a valid token if it and one region server both have the schema from before a master's restart.
-- A scan keeps a failed prefetch, so it can fail for an outage that has ended.
 - Under a byte limit, a large get delays small ones, and a steady stream of small loads may starve a large one.
 - A change stream sends no heartbeat through the gateway while it waits for memory or a limit.
 - A client with any right can hold the gateway's memory pools over many connections.

@@ -41,8 +41,11 @@ public interface GatewayClient extends AutoCloseable {
   ChangePageReader createChangePageReader(
       AsyncTable table, ChangeToken token, int maxPageCount, Predicate<ChangeStreamPage> admission);
 
-  /** As {@link #createRowSetReader}. Its reads fail unless the table has all {@code families}. */
-  QueryReader createQueryReader(AsyncTable table, Collection<String> families);
+  /**
+   * As {@link #createRowSetReader}. Its reads fail unless the table has all {@code families}, and
+   * {@code tableId} if that is not 0.
+   */
+  QueryReader createQueryReader(AsyncTable table, long tableId, Collection<String> families);
 
   /**
    * Fails with {@code PERMISSION_DENIED} if {@code identity} has no right at all, and with {@code

@@ -4,6 +4,7 @@ import io.regionstore.client.internal.write.BufferedBulkWriter;
 import io.regionstore.protocol.ChangeCursor;
 import io.regionstore.protocol.ReplicaSource;
 import io.regionstore.rpc.RpcMethod;
+import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +35,14 @@ public interface OperatorClient extends RegionStoreClient {
    * {@code write}. A server of 0.4.0 or earlier returns none.
    */
   OptionalLong assignTimestampMicros(String tableName);
+
+  /** Returns the id of the table that has the name now, and blocks. */
+  long lookUpTableId(String tableName);
+
+  /**
+   * As {@link Table#scan}, but fails with {@code NOT_FOUND} unless the table has {@code tableId}.
+   */
+  Iterator<Row> scanTable(String tableName, long tableId, Scan scan);
 
   /** Calls an idempotent {@code method} of the active master, with retries. */
   <Q, R> CompletableFuture<R> callMaster(RpcMethod<Q, R> method, Q request, boolean isWrite);

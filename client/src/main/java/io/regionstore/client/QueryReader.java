@@ -2,10 +2,16 @@ package io.regionstore.client;
 
 /**
  * Opens the readers of one query for a {@link GatewayClient}. A read fails with {@code NOT_FOUND}
- * if the table of an earlier page of any of them has been replaced.
+ * if the query's table, or that of an earlier page of any of them, has been replaced.
  */
 @InternalApi
 public interface QueryReader {
+  /**
+   * Returns the id of the table that had the name at the latest attempt of a read, or 0. Called on
+   * the event loop.
+   */
+  long getLatestTableId();
+
   /** As {@link AsyncTable#newPageReader}. */
   PageReader createPageReader(Scan scan);
 

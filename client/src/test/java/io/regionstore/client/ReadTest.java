@@ -63,6 +63,20 @@ class ReadTest extends SimulatedClientTest {
   }
 
   @Test
+  void repeatsPrefetchThatFailedInEarlierOutage() {
+    List<String> keys = writeRows(10);
+    AsyncScanner scanner = table.newScanner(Scan.ALL.withPageSize(2));
+    await(scanner.readNextPage());
+    runForMillis(100);
+    firstServer.rejectionInjector = key -> Rejection.Reason.OFFLINE;
+    await(scanner.readNextPage());
+    runForMillis(180_000);
+    firstServer.rejectionInjector = key -> null;
+
+    assertThat(listKeys(await(scanner.readNextPage()))).isEqualTo(keys.subList(4, 6));
+  }
+
+  @Test
   void failsScanWhoseTableIsReplaced() {
     writeRows(10);
     AsyncScanner scanner = table.newScanner(Scan.ALL.withPageSize(2));

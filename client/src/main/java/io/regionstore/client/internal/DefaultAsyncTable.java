@@ -17,7 +17,6 @@ import io.regionstore.client.Condition;
 import io.regionstore.client.InvalidRequestException;
 import io.regionstore.client.LoadFile;
 import io.regionstore.client.PageReader;
-import io.regionstore.client.QueryReader;
 import io.regionstore.client.RequestRefusedException;
 import io.regionstore.client.Row;
 import io.regionstore.client.RowFailure;
@@ -295,8 +294,8 @@ final class DefaultAsyncTable implements AsyncTable {
     return router.sharedLocations;
   }
 
-  QueryReader createQueryReader(Collection<String> families) {
-    return new DefaultQueryReader(tableReader, families, tableScope);
+  DefaultQueryReader createQueryReader(long tableId, Collection<String> families) {
+    return new DefaultQueryReader(tableReader, tableId, families, tableScope);
   }
 
   RowSetReader createRowSetReader() {

@@ -10,7 +10,9 @@ import io.regionstore.client.ClientOptions;
 import io.regionstore.client.GatewayClient;
 import io.regionstore.client.OperatorClient;
 import io.regionstore.client.QueryReader;
+import io.regionstore.client.Row;
 import io.regionstore.client.RowSetReader;
+import io.regionstore.client.Scan;
 import io.regionstore.client.Table;
 import io.regionstore.client.TableChange;
 import io.regionstore.client.WriteSheddingPolicy;
@@ -21,10 +23,12 @@ import io.regionstore.client.internal.core.CallerScope;
 import io.regionstore.client.internal.routing.ClientContext;
 import io.regionstore.client.internal.routing.SharedLocationCache;
 import io.regionstore.client.internal.routing.TableRouter;
+import io.regionstore.client.internal.scan.ScanIterator;
 import io.regionstore.protocol.ChangeCursor;
 import io.regionstore.protocol.ConfigurationRecord;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.protocol.NodeMethods;
 import io.regionstore.protocol.ReplicaSource;
@@ -34,6 +38,7 @@ import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Environment;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -142,8 +147,9 @@ public final class DefaultClient implements GatewayClient, OperatorClient {
   }
 
   @Override
-  public QueryReader createQueryReader(AsyncTable table, Collection<String> families) {
-    return ((DefaultAsyncTable) table).createQueryReader(families);
+  public QueryReader createQueryReader(
+      AsyncTable table, long tableId, Collection<String> families) {
+    return ((DefaultAsyncTable) table).createQueryReader(tableId, families);
   }
 
   @Override
@@ -183,6 +189,22 @@ public final class DefaultClient implements GatewayClient, OperatorClient {
   @Override
   public <Q, R> R writeToAnyServer(RpcMethod<Q, R> method, Q request) {
     return caller.awaitWrite(() -> adminCaller.callAnyServer(method, request, /* isWrite= */ true));
+  }
+
+  @Override
+  public long lookUpTableId(String tableName) {
+    LocateRequest request =
+        LocateRequest.newBuilder().setTableName(tableName).setMaxLocationCount(1).build();
+    return readFromAnyServer(DataMethods.LOCATE, request).getSchema().getTableId();
+  }
+
+  @Override
+  public Iterator<Row> scanTable(String tableName, long tableId, Scan scan) {
+    return new ScanIterator(
+        getCachedTable(tableName, CallerIdentity.SELF)
+            .createQueryReader(tableId, List.of())
+            .createScanner(scan),
+        caller);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.regionstore.spark;
 
+import io.regionstore.client.OperatorClient;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.Scan;
 import io.regionstore.client.Selection;
@@ -34,9 +35,13 @@ record ReaderFactory(
     RegionStoreClient client = options.connectTaskClient();
     try {
       Table table = client.getTable(options.tableName());
-      List<Range> ranges = ((TableScan.Partition) partition).ranges();
+      var planned = (TableScan.Partition) partition;
       return new ScanReader(
-          client, table, createScans(table, ranges), layout.createDecoder(readSchema));
+          client,
+          scan ->
+              OperatorClient.fromClient(client).scanTable(table.getName(), planned.tableId(), scan),
+          createScans(table, planned.ranges()),
+          layout.createDecoder(readSchema));
     } catch (RuntimeException failure) {
       client.close();
       throw failure;

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.Row;
 import io.regionstore.client.Scan;
-import io.regionstore.client.Table;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs the scans of one partition in order. It owns its client. */
 final class ScanReader implements PartitionReader<InternalRow> {
   private final RegionStoreClient client;
-  private final Table table;
+  private final Function<Scan, Iterator<Row>> scanner;
   private final Iterator<Scan> scans;
   private final Function<Row, Iterator<InternalRow>> decoder;
   private Iterator<Row> tableRows = Collections.emptyIterator();
@@ -26,11 +25,11 @@ final class ScanReader implements PartitionReader<InternalRow> {
 
   ScanReader(
       RegionStoreClient client,
-      Table table,
+      Function<Scan, Iterator<Row>> scanner,
       List<Scan> scans,
       Function<Row, Iterator<InternalRow>> decoder) {
     this.client = client;
-    this.table = table;
+    this.scanner = scanner;
     this.scans = scans.iterator();
     this.decoder = decoder;
   }
@@ -41,7 +40,7 @@ final class ScanReader implements PartitionReader<InternalRow> {
       if (tableRows.hasNext()) {
         sparkRows = decoder.apply(tableRows.next());
       } else if (scans.hasNext()) {
-        tableRows = table.scan(scans.next()).iterator();
+        tableRows = scanner.apply(scans.next());
       } else {
         return false;
       }

@@ -1,5 +1,6 @@
 package io.regionstore.spark;
 
+import io.regionstore.client.OperatorClient;
 import io.regionstore.spark.KeyRanges.Range;
 import java.util.List;
 import java.util.Set;
@@ -18,7 +19,7 @@ import org.apache.spark.sql.types.StructType;
  */
 record TableScan(SourceOptions options, Layout layout, StructType readSchema, List<Filter> filters)
     implements Scan, Batch {
-  record Partition(List<Range> ranges) implements InputPartition {}
+  record Partition(long tableId, List<Range> ranges) implements InputPartition {}
 
   @Override
   public String description() {
@@ -37,13 +38,14 @@ record TableScan(SourceOptions options, Layout layout, StructType readSchema, Li
       return new InputPartition[0];
     }
     try (var client = options.createClient()) {
+      long tableId = OperatorClient.fromClient(client).lookUpTableId(options.tableName());
       // The list is one snapshot of the metadata, so its ranges cover every key once.
       List<Range> regionRanges =
           client.getAdmin().listRegions(options.tableName()).stream()
               .map(region -> new Range(region.startKey(), region.endKey()))
               .toList();
       return KeyRanges.intersectEach(regionRanges, bounds.keyRanges()).stream()
-          .map(Partition::new)
+          .map(ranges -> new Partition(tableId, ranges))
           .toArray(InputPartition[]::new);
     }
   }

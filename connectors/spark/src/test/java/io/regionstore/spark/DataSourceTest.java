@@ -150,6 +150,19 @@ class DataSourceTest extends SparkFixture {
   }
 
   @Test
+  void failsReadWhoseTableIsReplacedBetweenPartitions() {
+    createTable("replaced", "b").put("a", FAMILY, "speed", "1");
+    var rows = createReader("replaced").schema("key STRING, speed INT").load().toLocalIterator();
+    assertThat(rows.next().getString(0)).isEqualTo("a");
+    client.getAdmin().dropTable("replaced");
+    createTable("replaced").put("c", FAMILY, "speed", "2");
+
+    assertThatThrownBy(rows::hasNext).hasMessageContaining("table 'replaced' was dropped");
+    assertThat(formatRows(createReader("replaced").schema("key STRING, speed INT").load()))
+        .containsExactly("[c,2]");
+  }
+
+  @Test
   void transfersNoLargeValueOfUnusedColumn() {
     var layout =
         new ColumnLayout(

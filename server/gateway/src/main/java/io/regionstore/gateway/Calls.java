@@ -2,6 +2,7 @@ package io.regionstore.gateway;
 
 import io.grpc.Context;
 import io.grpc.Deadline;
+import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.regionstore.client.AsyncAdmin;
@@ -39,7 +40,8 @@ final class Calls {
   }
 
   static void sendFailure(StreamObserver<?> observer, Throwable failure) {
-    observer.onError(Statuses.convertFailure(failure).asRuntimeException());
+    observer.onError(
+        Statuses.convertFailure(failure).asRuntimeException(Status.trailersFromThrowable(failure)));
   }
 
   /** Returns {@code target}, or its view with the remaining time if the caller has a deadline. */

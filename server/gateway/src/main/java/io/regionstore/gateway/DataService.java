@@ -44,7 +44,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** The service {@code google.bigtable.v2.Bigtable}. Inherited methods return UNIMPLEMENTED. */
 final class DataService extends BigtableGrpc.BigtableImplBase {
-  /** A prepared query never expires. This is the start of 2100. */
+  /** A prepared query expires only with its table. This is the start of 2100. */
   private static final Timestamp PLAN_EXPIRY =
       Timestamp.newBuilder().setSeconds(4_102_444_800L).build();
 
@@ -79,36 +79,44 @@ final class DataService extends BigtableGrpc.BigtableImplBase {
         () ->
             compileQuery(request.getInstanceName(), request.getQueryBytes())
                 .thenComposeAsync(
-                    plan ->
-                        SqlResultReader.checkTable(plan, createQueryReader(plan))
-                            .thenApply(_ -> plan),
-                    Context.current().fixedContextExecutor(Runnable::run))
-                .thenApply(
-                    plan ->
-                        PrepareQueryResponse.newBuilder()
-                            .setMetadata(
-                                ResultSetMetadata.newBuilder()
-                                    .setProtoSchema(
-                                        ProtoSchema.newBuilder().addAllColumns(plan.columns())))
-                            .setPreparedQuery(request.getQueryBytes())
-                            .setValidUntil(PLAN_EXPIRY)
-                            .build()));
+                    plan -> preparePlan(plan, request.getQueryBytes()),
+                    Context.current().fixedContextExecutor(Runnable::run)));
+  }
+
+  private CompletableFuture<PrepareQueryResponse> preparePlan(SqlPlan plan, ByteString text) {
+    QueryReader reader = createQueryReader(plan, /* tableId= */ 0);
+    return SqlResultReader.checkTable(plan, reader)
+        .thenApply(
+            _ ->
+                PrepareQueryResponse.newBuilder()
+                    .setMetadata(
+                        ResultSetMetadata.newBuilder()
+                            .setProtoSchema(ProtoSchema.newBuilder().addAllColumns(plan.columns())))
+                    .setPreparedQuery(
+                        new PreparedQuery(reader.getLatestTableId(), text).encodeQuery())
+                    .setValidUntil(PLAN_EXPIRY)
+                    .build());
   }
 
   @Override
   public void executeQuery(
       ExecuteQueryRequest request, StreamObserver<ExecuteQueryResponse> observer) {
     new ExecuteQueryCall(readResources, (ServerCallStreamObserver<ExecuteQueryResponse>) observer)
-        .start(
-            Futures.invoke(() -> compileQuery(request.getInstanceName(), getPreparedQuery(request)))
-                .thenApplyAsync(
-                    plan ->
-                        new SqlResultReader(
-                            plan,
-                            createQueryReader(plan),
-                            plan.bindScan(request.getParamsMap()),
-                            request.getResumeToken()),
-                    Context.current().fixedContextExecutor(Runnable::run)));
+        .start(Futures.invoke(() -> createResultReader(request)));
+  }
+
+  private CompletableFuture<SqlResultReader> createResultReader(ExecuteQueryRequest request) {
+    PreparedQuery query = PreparedQuery.decodeQuery(getPreparedQuery(request));
+    return compileQuery(request.getInstanceName(), query.text())
+        .thenApplyAsync(
+            plan ->
+                new SqlResultReader(
+                    plan,
+                    createQueryReader(plan, query.tableId()),
+                    query.tableId(),
+                    plan.bindScan(request.getParamsMap()),
+                    request.getResumeToken()),
+            Context.current().fixedContextExecutor(Runnable::run));
   }
 
   @SuppressWarnings("deprecation") // Earlier releases of Google's clients set the field query.
@@ -117,8 +125,9 @@ final class DataService extends BigtableGrpc.BigtableImplBase {
     return request.getPreparedQuery();
   }
 
-  private QueryReader createQueryReader(SqlPlan plan) {
-    return client.createQueryReader(getTableByName(plan.tableName()), plan.outputFamilies());
+  private QueryReader createQueryReader(SqlPlan plan, long tableId) {
+    return client.createQueryReader(
+        getTableByName(plan.tableName()), tableId, plan.outputFamilies());
   }
 
   private CompletableFuture<SqlPlan> compileQuery(String instanceName, ByteString query) {

@@ -107,7 +107,7 @@ final class ExecuteQueryCall {
       memory = memory.createForNextAttempt();
       memory.acquireBytes(resources.loop(), this::handleMemory);
     } else {
-      failCall(failure);
+      failCall(reader == null ? failure : reader.convertFailure(failure));
     }
   }
 

@@ -22,10 +22,7 @@ import net.sf.jsqlparser.statement.Statements;
 import net.sf.jsqlparser.statement.select.PlainSelect;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Compiles queries in the background, and keeps the latest plans. A prepared query is its text, so
- * any gateway can execute it. Confined to the event loop.
- */
+/** Compiles queries in the background, and keeps the latest plans. Confined to the event loop. */
 final class SqlPlanCache {
   private static final int MAX_QUERY_BYTES = 4 << 10;
   private static final int MAX_NESTING_DEPTH = 8;

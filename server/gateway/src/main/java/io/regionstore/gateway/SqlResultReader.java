@@ -60,6 +60,7 @@ final class SqlResultReader {
 
   private final SqlPlan plan;
   private final QueryReader reader;
+  private final long preparedTableId;
   private final Scan scan;
 
   // The results of the latest page, which are converted only when they are sent.
@@ -73,7 +74,9 @@ final class SqlResultReader {
   private boolean isFinished;
 
   /** {@code scan} is that of {@code plan}, with its conditions. */
-  SqlResultReader(SqlPlan plan, QueryReader reader, Scan scan, ByteString token) {
+  SqlResultReader(
+      SqlPlan plan, QueryReader reader, long preparedTableId, Scan scan, ByteString token) {
+    this.preparedTableId = preparedTableId;
     this.plan = plan;
     this.reader = reader;
     this.scan = scan;
@@ -116,6 +119,20 @@ final class SqlResultReader {
       pageReader = startAttempt(memory);
     }
     return pageReader.get();
+  }
+
+  /**
+   * Returns the error for the {@code failure} of a read. Before any result, a query may restart.
+   */
+  Throwable convertFailure(Throwable failure) {
+    boolean isReplaced =
+        StoreException.getCode(failure) == ErrorCode.NOT_FOUND
+            && preparedTableId != 0
+            && reader.getLatestTableId() != 0
+            && reader.getLatestTableId() != preparedTableId;
+    return isReplaced && lastPosition == null
+        ? PreparedQuery.createExpiryError(plan.tableName())
+        : failure;
   }
 
   /** The next read resumes after the last result, in the same table. */

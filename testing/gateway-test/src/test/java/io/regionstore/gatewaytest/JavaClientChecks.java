@@ -27,6 +27,7 @@ import com.google.cloud.bigtable.data.v2.models.Row;
 import com.google.cloud.bigtable.data.v2.models.RowCell;
 import com.google.cloud.bigtable.data.v2.models.RowMutation;
 import com.google.cloud.bigtable.data.v2.models.TableId;
+import com.google.cloud.bigtable.data.v2.models.sql.PreparedStatement;
 import com.google.cloud.bigtable.data.v2.models.sql.ResultSet;
 import com.google.cloud.bigtable.data.v2.models.sql.SqlType;
 import com.google.protobuf.ByteString;
@@ -165,6 +166,20 @@ class JavaClientChecks {
     }
     assertThatThrownBy(() -> runQuery("SELECT DISTINCT _key" + source))
         .hasMessageContaining("is not supported");
+  }
+
+  @Test
+  void preparesStatementAgainAfterItsTableIsReplaced() {
+    PreparedStatement statement =
+        data.prepareStatement("SELECT COUNT(*) FROM " + tableName, Map.of());
+    admin.deleteTable(tableName);
+    admin.createTable(CreateTableRequest.of(tableName).addFamily("f").addFamily("g"));
+    writeRows(3);
+
+    try (ResultSet count = data.executeQuery(statement.bind().build())) {
+      assertThat(count.next()).isTrue();
+      assertThat(count.getLong(0)).isEqualTo(3);
+    }
   }
 
   private static ResultSet runQuery(String query) {

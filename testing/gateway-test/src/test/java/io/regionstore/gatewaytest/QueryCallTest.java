@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -130,25 +129,35 @@ class QueryCallTest {
         .allMatch(List::isEmpty);
   }
 
-  /** The token should be rejected. */
-  @Test
-  @Tag("expected-failure")
-  void resumesInNewTableOfSameName() {
-    createTable("replaced", List.of()).put("a", "f", "q", "old");
-    ExecuteQueryRequest.Builder request = createRequest("SELECT f['q'] FROM replaced");
+  @ParameterizedTest
+  @ValueSource(strings = {"f['q']", "COUNT(*)"})
+  void rejectsResumptionInNewTableOfSameName(String output) {
+    String name = "replaced" + output.length();
+    createTable(name, List.of()).put("a", "f", "q", "old");
+    ExecuteQueryRequest.Builder request =
+        createRequest("").setPreparedQuery(prepareQuery("SELECT " + output + " FROM " + name));
     ByteString token =
         ImmutableList.copyOf(GATEWAY.createStub().executeQuery(request.build()))
             .getLast()
             .getResults()
             .getResumeToken();
-    GATEWAY.getClient().getAdmin().dropTable("replaced");
-    createTable("replaced", List.of()).put("b", "f", "q", "new");
+    GATEWAY.getClient().getAdmin().dropTable(name);
+    assertThatThrownBy(() -> consumeValues(request, _ -> {})).hasMessageStartingWith("NOT_FOUND");
+    createTable(name, List.of()).put("b", "f", "q", "new");
 
-    var values = new ArrayList<String>();
-    consumeValues(
-        request.setResumeToken(token), value -> values.add(value.getBytesValue().toStringUtf8()));
+    assertThatThrownBy(() -> consumeValues(request, _ -> {}))
+        .hasMessageStartingWith("FAILED_PRECONDITION");
+    assertThatThrownBy(() -> consumeValues(request.setResumeToken(token), _ -> {}))
+        .hasMessage("NOT_FOUND: table '%s' was dropped", name);
+  }
 
-    assertThat(values).containsExactly("new");
+  /** A gateway of 0.4.0 parses a prepared query as SQL. */
+  @Test
+  void preparesQueryThatIsValidSql() {
+    createTable("prepared", List.of()).put("a", "f", "q", "value");
+    String prepared = prepareQuery("SELECT _key FROM prepared;").toStringUtf8();
+
+    assertThat(readValues(prepareQuery(prepared).toStringUtf8())).hasSize(1);
   }
 
   private static Table createTable(String name, List<byte[]> splitKeys) {
@@ -159,15 +168,12 @@ class QueryCallTest {
     return GATEWAY.getClient().getTable(name);
   }
 
-  private static void prepareQuery(String query) {
-    var _ =
-        GATEWAY
-            .createStub()
-            .prepareQuery(
-                PrepareQueryRequest.newBuilder()
-                    .setInstanceName(INSTANCE_NAME)
-                    .setQuery(query)
-                    .build());
+  private static ByteString prepareQuery(String query) {
+    return GATEWAY
+        .createStub()
+        .prepareQuery(
+            PrepareQueryRequest.newBuilder().setInstanceName(INSTANCE_NAME).setQuery(query).build())
+        .getPreparedQuery();
   }
 
   /** Requires the results 0, 1, 2 and so on, and retains none. */

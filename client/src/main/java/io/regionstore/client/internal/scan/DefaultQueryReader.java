@@ -3,6 +3,7 @@ package io.regionstore.client.internal.scan;
 import io.regionstore.client.AggregateMemory;
 import io.regionstore.client.AggregateReader;
 import io.regionstore.client.Aggregation;
+import io.regionstore.client.AsyncScanner;
 import io.regionstore.client.InvalidRequestException;
 import io.regionstore.client.PageReader;
 import io.regionstore.client.QueryReader;
@@ -12,7 +13,6 @@ import io.regionstore.client.internal.core.Schema;
 import io.regionstore.runtime.ErrorCode;
 import java.util.Collection;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Its state is confined to the event loop. */
 public final class DefaultQueryReader implements QueryReader {
@@ -20,22 +20,39 @@ public final class DefaultQueryReader implements QueryReader {
   private final List<String> families;
   private final CallerScope scope;
 
-  /** The schema of the query's first page. */
-  private @Nullable Schema firstSchema;
+  /** If it is 0, the query's first page sets it. */
+  private long tableId;
+
+  private long latestTableId;
 
   public DefaultQueryReader(
-      TableReader tableReader, Collection<String> families, CallerScope scope) {
+      TableReader tableReader, long tableId, Collection<String> families, CallerScope scope) {
+    this.tableId = tableId;
     this.tableReader = tableReader;
     this.families = List.copyOf(families);
     this.scope = scope;
   }
 
   @Override
+  public long getLatestTableId() {
+    return latestTableId;
+  }
+
+  @Override
   public PageReader createPageReader(Scan scan) {
+    return new PageBuffer<>(
+            tableReader.router.context, createCursor(scan)::readPage, /* prefetches= */ false)
+        ::takePage;
+  }
+
+  public AsyncScanner createScanner(Scan scan) {
+    return new PrefetchingScanner(tableReader.router.context, createCursor(scan));
+  }
+
+  private ScanCursor createCursor(Scan scan) {
     var cursor = new ScanCursor(tableReader, scan, scope);
     cursor.query = this;
-    return new PageBuffer<>(tableReader.router.context, cursor::readPage, /* prefetches= */ false)
-        ::takePage;
+    return cursor;
   }
 
   @Override
@@ -46,7 +63,8 @@ public final class DefaultQueryReader implements QueryReader {
 
   /** Throws {@link InvalidRequestException} unless the query may read under {@code schema}. */
   void checkSchema(Schema schema) {
-    if (firstSchema != null && firstSchema.getTableId() != schema.getTableId()) {
+    latestTableId = schema.getTableId();
+    if (tableId != 0 && tableId != latestTableId) {
       throw new InvalidRequestException(
           ErrorCode.NOT_FOUND, "table '" + tableReader.router.tableName + "' was dropped", null);
     }
@@ -54,6 +72,6 @@ public final class DefaultQueryReader implements QueryReader {
   }
 
   void recordPage(Schema schema) {
-    firstSchema = firstSchema == null ? schema : firstSchema;
+    tableId = tableId == 0 ? schema.getTableId() : tableId;
   }
 }

@@ -67,17 +67,13 @@ public final class PageBuffer<P> {
       throw new InvalidRequestException("the previous read has failed or was cancelled");
     }
     latestResult = result;
-    if (nextPage == null) {
+    // A prefetch may have failed in an outage that has ended.
+    if (nextPage == null || (!endsAtFailure && nextPage.isCompletedExceptionally())) {
       nextPage = Futures.invoke(fetcher);
     }
     return nextPage.whenComplete(
         (page, failure) -> {
-          if (failure != null) {
-            // Otherwise the next read gets the failure, in case the caller has completed result.
-            if (!endsAtFailure) {
-              nextPage = null;
-            }
-          } else if (result.complete(page)) {
+          if (failure == null && result.complete(page)) {
             // A completed result would retain its page until the next read.
             latestResult = latestResult == result ? Futures.completedVoid() : latestResult;
             nextPage = prefetches ? fetcher.get() : null;
