@@ -8,8 +8,10 @@ A pause or resume wakes the consumer, so the commit of a revocation throws. Conn
 
 ## Fix
 
-Every revocation requests a commit. If `preCommit` then comes before the next `put`, the poll has failed, and the task rewinds each assigned partition to the offset that Connect has delivered.
-Connect takes a rewind for a commit, so the task keeps returning its own offset for such a partition, also after its revocation.
+`RebalanceGuard` requests a commit at every revocation, and at each assignment until the next `put`. A `preCommit` before that `put` shows that a poll has failed. The task then commits nothing, and the `put` rewinds each partition to its committable offset.
+The rewind waits for the `put` because only that proves that Connect has thrown its stored exception. Connect takes a rewind for a commit, which is why it goes to the committable offset and not to the delivered one.
+
+If a second wake-up makes Connect skip `open` after a revocation, nobody knows where the partition began. Its first record then fails the task, and a restart continues at the committed offset.
 
 ## Failed attempts
 
@@ -17,6 +19,8 @@ The first fix paused every partition from `close` or `open` until the next `put`
 
 - While a connector is being paused, `context.pause` leaves the consumer alone. With `group.protocol=consumer`, 5 records were lost in each of two runs.
 - The pause ended only at the next `put`. After a resume of an idle connector, that took 51 s, against 2 s in 0.4.0.
+
+The second fix rewound in `preCommit`. A third tester paused and resumed within one poll. The second wake-up then ends that poll, and the stored exception discards the next one, after the rewind: 84 of 83,040 records were lost in 147 task restarts.
 
 A check for gaps in the offsets was rejected: compacted topics, transactions and filters all leave gaps.
 
@@ -28,4 +32,4 @@ An idle task polls every 50 ms instead of once per commit interval, and each rev
 
 ## Tests
 
-`SinkTaskTest#rewindsAssignedPartitionsIfNoPutFollowsRevocation`, `#rewindsNoPartitionIfPutFollowsRevocation` and `#resumesReassignedPartitionAfterBufferDrainsDuringRebalance`.
+`SinkTaskTest#rewindsAssignedPartitionsIfNoPutFollowsRevocation`, `#rewindsNoPartitionIfPutFollowsRevocation`, `#failsIfRecordsFollowRevocationAndInterruptedAssignment` and `#resumesReassignedPartitionAfterBufferDrainsDuringRebalance`.

@@ -36,30 +36,11 @@ public final class RegionStoreSinkTask extends SinkTask {
       RecordMapper mapper,
       WriteBuffer buffer,
       DeadLetters deadLetters,
+      RebalanceGuard rebalances,
       long maxBufferBytes) {}
-
-  /**
-   * The partitions between {@link #close} and {@link #open}. Connect passes them to {@link
-   * #preCommit} when the task stops, and commits the result if a pause or stop of the task has
-   * interrupted their revocation. The buffer no longer tracks their unacknowledged rows.
-   */
-  private final Set<TopicPartition> closedPartitions = new HashSet<>();
-
-  /**
-   * The last committable offset of each partition that was rewound since {@link #open}. Connect
-   * takes a rewind for a commit, and commits its offset unless {@link #preCommit} returns another.
-   */
-  private final Map<TopicPartition, OffsetAndMetadata> offsetsOfRewoundPartitions = new HashMap<>();
 
   private @Nullable Session session;
   private final Set<TopicPartition> pausedPartitions = new HashSet<>();
-
-  /**
-   * True from {@link #close} until the next {@link #put}. Connect discards the records of a poll in
-   * which the connector was paused or resumed during the commit of a revocation, although the
-   * consumer's position has passed them. It then calls {@link #preCommit} instead of {@code put}.
-   */
-  private boolean mayHaveDiscardedRecords;
 
   @Override
   public String version() {
@@ -78,21 +59,26 @@ public final class RegionStoreSinkTask extends SinkTask {
             context.errantRecordReporter(),
             properties.getOrDefault(DeadLetters.TOPIC_PROPERTY, "").strip());
     session =
-        new Session(client, mapper, buffer, deadLetters, config.getLong(SinkConfig.BUFFER_BYTES));
+        new Session(
+            client,
+            mapper,
+            buffer,
+            deadLetters,
+            new RebalanceGuard(context),
+            config.getLong(SinkConfig.BUFFER_BYTES));
     limitNextPoll();
   }
 
   @Override
   public void open(Collection<TopicPartition> partitions) {
-    partitions.forEach(closedPartitions::remove);
-    partitions.forEach(offsetsOfRewoundPartitions::remove);
+    requireNonNull(session).rebalances.handleOpen(partitions);
   }
 
   @Override
   public void put(Collection<SinkRecord> records) {
     Session session = requireNonNull(this.session);
     WriteBuffer buffer = session.buffer;
-    mayHaveDiscardedRecords = false;
+    session.rebalances.handlePut(records);
     for (SinkRecord record : records) {
       try {
         buffer.addRow(record, session.mapper.createMutation(record));
@@ -126,24 +112,18 @@ public final class RegionStoreSinkTask extends SinkTask {
     Map<TopicPartition, Long> pendingOffsets = buffer.findPendingOffsets();
     session.deadLetters.mergePendingOffsets(pendingOffsets);
     limitNextPoll();
-    var offsets = new HashMap<>(deliveredOffsets);
-    offsets.keySet().removeAll(closedPartitions);
-    if (mayHaveDiscardedRecords) {
-      offsets.forEach((partition, delivered) -> context.offset(partition, delivered.offset()));
-      offsetsOfRewoundPartitions.putAll(offsets);
-    }
-    offsets.replaceAll(
+    var committableOffsets = new HashMap<TopicPartition, Long>();
+    deliveredOffsets.forEach(
         (partition, delivered) ->
-            new OffsetAndMetadata(
+            committableOffsets.put(
+                partition,
                 Math.min(
                     delivered.offset(), pendingOffsets.getOrDefault(partition, Long.MAX_VALUE))));
-    offsets.forEach(offsetsOfRewoundPartitions::replace);
-    offsetsOfRewoundPartitions.forEach(
-        (partition, offset) -> {
-          if (deliveredOffsets.containsKey(partition)) {
-            offsets.put(partition, offset);
-          }
-        });
+    var offsets = new HashMap<TopicPartition, OffsetAndMetadata>();
+    session
+        .rebalances
+        .filterOffsets(committableOffsets)
+        .forEach((partition, offset) -> offsets.put(partition, new OffsetAndMetadata(offset)));
     return offsets;
   }
 
@@ -151,17 +131,9 @@ public final class RegionStoreSinkTask extends SinkTask {
   public void close(Collection<TopicPartition> partitions) {
     Session session = requireNonNull(this.session);
     Set<TopicPartition> revokedPartitions = Set.copyOf(partitions);
-    closedPartitions.addAll(revokedPartitions);
+    session.rebalances.handleClose(revokedPartitions);
     session.buffer.revokePartitions(revokedPartitions);
     session.deadLetters.revokePartitions(revokedPartitions);
-    if (mayHaveDiscardedRecords) {
-      // The commit of this revocation has requested rewinds, which would fail. Null cancels them.
-      var canceledOffsets = new HashMap<TopicPartition, Long>();
-      revokedPartitions.forEach(partition -> canceledOffsets.put(partition, null));
-      context.offset(canceledOffsets);
-    }
-    mayHaveDiscardedRecords = true;
-    context.requestCommit();
   }
 
   @Override

@@ -39,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls a task as a worker does, against a real cluster. */
 class SinkTaskTest {
@@ -99,6 +100,7 @@ class SinkTaskTest {
               createRecord(PARTITION, 7, "outage", TIME_MILLIS, 1),
               createRecord(PARTITION, 8, "outage", TIME_MILLIS, 2)));
       task.close(List.of(revokedPartition));
+      task.put(List.of());
 
       assertThat(pausedPartitions).containsExactly(PARTITION);
       assertThat(getCommittableOffset(9)).isEqualTo(7);
@@ -151,9 +153,10 @@ class SinkTaskTest {
     assertThat(pausedPartitions).isEmpty();
   }
 
-  /** Connect discards the records of a poll in which the commit of a revocation was woken up. */
-  @Test
-  void rewindsAssignedPartitionsIfNoPutFollowsRevocation() {
+  /** Connect discards the records of one poll after the commit of a revocation was woken up. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void rewindsAssignedPartitionsIfNoPutFollowsRevocation(int failedPollCount) {
     var otherPartition = new TopicPartition(NAME, 1);
     startTaskWithDeadLetters((record, error) -> new CompletableFuture<>());
     task.put(List.of(createRecord(PARTITION, 4, "", TIME_MILLIS, 1)));
@@ -161,12 +164,26 @@ class SinkTaskTest {
     assertThat(isCommitRequested).isTrue();
     assertThat(pausedPartitions).isEmpty();
 
-    assertThat(getCommittableOffset(7)).isEqualTo(4);
-    assertThat(rewindOffsets).isEqualTo(Map.of(PARTITION, 7L));
+    for (int index = 0; index < failedPollCount; index++) {
+      assertThat(task.preCommit(Map.of(PARTITION, new OffsetAndMetadata(7)))).isEmpty();
+    }
+    task.put(List.of(createRecord(PARTITION, 20, "after-gap", TIME_MILLIS, 1)));
 
-    task.close(List.of(PARTITION));
-    assertThat(rewindOffsets).containsEntry(PARTITION, null);
-    assertThat(getCommittableOffset(7)).as("the commit at the stop").isEqualTo(4);
+    assertThat(rewindOffsets).isEqualTo(Map.of(PARTITION, 4L));
+    assertThat(task.preCommit(Map.of(PARTITION, new OffsetAndMetadata(21)))).isEmpty();
+    task.put(List.of());
+    assertThat(getCommittableOffset(4)).isEqualTo(4);
+  }
+
+  @Test
+  void failsIfRecordsFollowRevocationAndInterruptedAssignment() {
+    startTask();
+    task.close(assignedPartitions);
+    task.put(List.of());
+
+    assertTaskFails(
+        List.of(createRecord(PARTITION, 20, "after-gap", TIME_MILLIS, 1)), "Restart the task");
+    assertThat(task.preCommit(Map.of(PARTITION, new OffsetAndMetadata(21)))).isEmpty();
   }
 
   @Test
@@ -316,6 +333,7 @@ class SinkTaskTest {
     assertThat(task.preCommit(Map.of(PARTITION, new OffsetAndMetadata(8)))).isEmpty();
 
     task.open(assignedPartitions);
+    task.put(List.of());
     assertThat(getCommittableOffset(7)).isEqualTo(7);
   }
 
@@ -394,6 +412,7 @@ class SinkTaskTest {
   private void startTask() {
     task.initialize(new TaskContext());
     task.start(properties);
+    task.open(assignedPartitions);
   }
 
   private final class TaskContext implements SinkTaskContext {
