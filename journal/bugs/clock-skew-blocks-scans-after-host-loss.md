@@ -7,6 +7,9 @@ The responding clocks were 2 s ahead of cluster time, without a majority. The ch
 Scans now go by cluster time if the lag is at most a minute and 1% of the shortest age limit. Above that, files count only if a family's range of timestamps reaches into the lag by that family's own rule. 1% alone was rejected, because it would show cells for 7 hours after their expiry under a limit of 30 days.
 
 The cost: without a majority, a scan can return a cell for up to that tolerance after its expiry. The time of the check was not measured.
-A larger skew still blocks the scans of a region whose memtable has an old timestamp, or whose files span the cutoff, even if no cell expires within the lag.
 
-Tests in `LaggingTimeTest`: `smallSkewWithoutMajorityBlocksNoScan`, `filesWithoutExpiringCellBlockNoScan`, and the expected failure `largeSkewWithoutMajorityBlocksScanOfLiveCells`.
+A larger skew still blocked the scans of a region whose memtable had an old timestamp, or whose files spanned the cutoff, even if no cell expired within the lag.
+Such a region now reads the selected cells of each page at both times, and refuses only if they differ. A page can end at any row, so the range shrinks until both reads cover it. The comparison omits filters and aggregates, because a request reuses their background results at any time.
+That costs at least three reads of a page instead of a refusal, which was not measured.
+
+Tests in `LaggingTimeTest`: `smallSkewWithoutMajorityBlocksNoScan`, `filesWithoutExpiringCellBlockNoScan`, `largeSkewWithoutMajorityBlocksNoScanOfLiveCells` and `largeSkewWithoutMajorityBlocksOnlyPageWithExpiringCell`.

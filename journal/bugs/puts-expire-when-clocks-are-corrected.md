@@ -7,6 +7,6 @@ The extensions are in the clock's metadata row and in each heartbeat. A region s
 
 [The design](../decisions/time-interval.md) has the alternatives, and the histories that remain.
 
-The cost: a cell that has expired by its timestamp is checked against up to 32 extensions, which was not measured. If the jump was a pause of the virtual machines, the cells expire late by it. Replicas and other clusters do not know the extensions.
+The cost: a cell that has expired by its timestamp is checked against up to 32 extensions, which was not measured. If the jump was a pause of the virtual machines, the cells expire late by it. Replicas and other clusters [got the extensions later](copies-lack-lifetime-extensions.md).
 
 Tests: `LifetimeExtensionTest`, `ClockCorrectionTest.keepsPutWhenClocksFallBehindAgainAfterLongError` and `RandomClockHistoryTest`.

@@ -6,6 +6,6 @@ The visible downtime was within 1% of the age limit, so running time confirmed i
 
 Running time now ends that period only if the possible error is within the tolerance too. After a reboot of all hosts or a suspend it is unbounded, so only `clock confirm` ends it, and `check` warns until then. The step itself is still confirmed, so nothing more is refused.
 
-The cost: until the command, a pause of all virtual machines makes the cells since the reboot expire late. Before, that ended after 24 hours for a short downtime. A cluster without any age limit, long change retention or undo snapshot has an unbounded tolerance, so running time still ends the period there.
+The cost: until the command, a pause of all virtual machines makes the cells since the reboot expire late. Before, that ended after 24 hours for a short downtime. A cluster without any age limit, long change retention or undo snapshot has an unbounded tolerance, which needed [another fix](some-boots-behind-extend-no-lifetime.md).
 
 Test: `LifetimeExtensionTest.putKeepsItsLifetimeAcrossCorrectionAfterStepDelay`.

@@ -29,8 +29,16 @@ In each pair, all disks and clocks are equal.
 | A counter expires in a downtime or pause, and the clocks then fall back by the same time | The clocks were ahead, and are corrected | Continue it, or no counter would work after a corrected error |
 | Most hosts reboot with corrected clocks, and the clock of a running one steps | Most hosts are off, and the virtual machine of the other pauses | Extend the lifetimes, as in the first pair |
 | A server's clock jumps ahead while no master runs | Its machine resumes | Refuse what depends on it |
+| Under a confirmed time, all virtual machines pause, serve puts, and their wall clocks catch up | They serve the puts, pause, and catch up at once | Extend nothing, or every pause would show expired cells. The puts of the first expire early |
+| All hosts are off for 16 hours every night | They reboot at once, and their clocks gain 16 hours each time | Erase nothing by that time, so expired cells stay on disk until the confirmation |
+| Half of the hosts return after 16 hours with correct clocks, and take writes | They return at once with clocks that are 16 hours ahead | Keep the positions behind. They never fall, so a minority would otherwise move the table's timestamps for good |
+| A rule of 0.3.0 is relaxed at a correct time, and the clocks are behind it at the upgrade | It is relaxed under clocks that are ahead, and they are corrected before the upgrade | Take the earlier time, which keeps the cells. In the first, expired ones return |
 
-`LifetimeExtensionTest` has expected failures for the first three and the fifth.
+Each pair but the fourth and the sixth has an expected failure in the known issues.
+
+The first and fifth pair are regressions against 0.4.0, which expired on time after the pause and lost the puts after the correction. A read must return the cell in one history and omit it in the other, so only a refusal is right in both.
+That was rejected by reading: a confirmation states the present time, which is the same in both, so nothing would end the refusal before the later expiry, and every scan of the table would fail until then.
+For the eighth pair, erasing a cell after its age limit of running time was rejected too. It would erase newer versions before older ones, which a correction would then reveal.
 
 ## Test
 

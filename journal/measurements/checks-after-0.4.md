@@ -30,12 +30,6 @@ These come from reading the code. None was reproduced.
 
 ### Clocks
 
-- Replicas, restores in another cluster, and a standby of 0.4.0 that takes over all lack the lifetime extensions, so those cells expire early.
-- All virtual machines pause under a confirmed time, and their wall clocks catch up only later. The puts in between get no extension.
-- One paused host beside a majority that boots behind, or a boot within 1 s of the stored time, starts no period of a possible error.
-- A slewed correction adds an extension each second, and beyond 32 the smallest is dropped.
-- With a power-off every night and no confirmation, expired cells accumulate on the disks.
-- A cluster without any age limit ends the period of a possible error by running time, so a table that is created later has no protection from clocks that booted behind.
 - `node check-stop` ignores the clock majority.
 
 ### Backups and replication

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -186,6 +187,23 @@ class AdminTest extends SimulatedClientTest {
 
     await(admin.confirmClock(clusterTime.plusSeconds(4)));
     assertThat(confirmations).hasSize(1);
+  }
+
+  /** That master takes no condition, so the client can only report the jump afterwards. */
+  @Test
+  @Tag("expected-failure")
+  void oldMasterConfirmsJumpDuringConfirmation() {
+    var status =
+        ClockStatus.newBuilder().setClusterTimeMicros(1_000_000_000_000L).setHasMajority(true);
+    firstServer.serve(AdminMethods.GET_CLOCK_STATUS, _ -> status.build());
+    firstServer.serve(
+        AdminMethods.CONFIRM_CLOCK,
+        _ -> status.setClusterTimeMicros(2_000_000_000_000L).setIsConfirmed(true).build());
+
+    assertThatThrownBy(() -> await(admin.confirmClock(Instant.ofEpochSecond(1_000_000))))
+        .isInstanceOf(OutcomeUnknownException.class)
+        .hasMessageContaining("correct them at once");
+    assertThat(status.getIsConfirmed()).isTrue();
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.regionstore.client.ClusterSummary;
 import io.regionstore.client.InvalidRequestException;
 import io.regionstore.client.NodeInfo;
 import io.regionstore.client.OperatorClient;
+import io.regionstore.client.OutcomeUnknownException;
 import io.regionstore.client.PruneResult;
 import io.regionstore.client.RegionInfo;
 import io.regionstore.client.SnapshotInfo;
@@ -497,14 +498,18 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
     long timeMicros = TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, expectedTime));
     Arguments.checkRange("expectedTime in microseconds", timeMicros, 1, Long.MAX_VALUE / 2);
     var request = ConfirmClockRequest.newBuilder().setExpectedTimeMicros(timeMicros).build();
+    long startNanos = context.loop.getMonotonicNanos();
     return caller.startCall(
         admin ->
             admin
                 .submitCall(Kind.READ, AdminMethods.GET_CLOCK_STATUS, () -> NO_ARGUMENTS)
-                .thenAccept(status -> checkStatedTime(status, timeMicros))
                 .thenCompose(
-                    ignored ->
-                        admin.submitCall(Kind.WRITE, AdminMethods.CONFIRM_CLOCK, () -> request))
+                    before -> {
+                      checkStatedTime(before, timeMicros);
+                      return admin
+                          .submitCall(Kind.WRITE, AdminMethods.CONFIRM_CLOCK, () -> request)
+                          .thenApply(after -> checkConfirmedTime(after, timeMicros, startNanos));
+                    })
                 .thenApply(AdminMessages::decodeClockStatus));
   }
 
@@ -522,6 +527,20 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
         throw new InvalidRequestException(String.valueOf(failure.getMessage()));
       }
     }
+  }
+
+  /** A master of 0.4.0 also confirms a jump that follows {@link #checkStatedTime}. */
+  private ClockStatus checkConfirmedTime(ClockStatus status, long statedMicros, long startNanos) {
+    long elapsedMicros = (context.loop.getMonotonicNanos() - startNanos) / 1_000;
+    long leadMicros = status.getClusterTimeMicros() - statedMicros - elapsedMicros;
+    if (!status.getChecksExpectedTime()
+        && leadMicros > ClusterTimes.MAX_CONFIRMATION_ERROR_MICROS) {
+      throw new OutcomeUnknownException(
+          "the clocks have jumped to %d s after the stated time, and the master of 0.4.0 may have confirmed that: correct them at once, before compactions erase the cells that it expires"
+              .formatted(leadMicros / 1_000_000),
+          null);
+    }
+    return status;
   }
 
   @Override

@@ -20,10 +20,27 @@ public final class AgeLimits {
   public static long findShortestMicros(RetentionRule rule) {
     return rule.getMaxAgeMicros() > 0
         ? rule.getMaxAgeMicros()
-        : Stream.concat(
-                rule.getAnyOf().getRulesList().stream(), rule.getAllOf().getRulesList().stream())
+        : streamChildren(rule)
             .mapToLong(AgeLimits::findShortestMicros)
             .reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  /** Returns the longest age in any rule of {@code schema}, or 0. */
+  public static long findLongestMicros(TableSchema schema) {
+    return schema.getFamiliesList().stream()
+        .mapToLong(family -> findLongestMicros(family.getRetention()))
+        .reduce(0, Math::max);
+  }
+
+  private static long findLongestMicros(RetentionRule rule) {
+    return streamChildren(rule)
+        .mapToLong(AgeLimits::findLongestMicros)
+        .reduce(rule.getMaxAgeMicros(), Math::max);
+  }
+
+  private static Stream<RetentionRule> streamChildren(RetentionRule rule) {
+    return Stream.concat(
+        rule.getAnyOf().getRulesList().stream(), rule.getAllOf().getRulesList().stream());
   }
 
   /** Returns 1% of {@code lifetimeMicros}, or {@code Long.MAX_VALUE} for that lifetime. */

@@ -36,7 +36,7 @@ public record ClusterTimes(
   private static final long MAX_RETRY_WINDOW_MICROS = 120_000_000;
 
   /** How far the time that an operator confirms may be from cluster time. */
-  private static final long MAX_CONFIRMATION_ERROR_MICROS = 5_000_000;
+  public static final long MAX_CONFIRMATION_ERROR_MICROS = 5_000_000;
 
   public static ClusterTimes createWithoutSteps(long nowMicros) {
     return new ClusterTimes(nowMicros, nowMicros, nowMicros, nowMicros, nowMicros, 0, 0);

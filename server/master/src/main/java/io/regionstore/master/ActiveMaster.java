@@ -143,7 +143,7 @@ final class ActiveMaster {
     undoExpirer = new UndoExpirer(term, store, clock, fileService);
     var undoSnapshots =
         new UndoSnapshots(term, store, monitor, regionAdmin, snapshotWriter, undoExpirer);
-    snapshotAdmin = new SnapshotAdmin(term, store, regionAdmin, snapshotWriter);
+    snapshotAdmin = new SnapshotAdmin(term, store, regionAdmin, snapshotWriter, clock);
     snapshotLeases = new SnapshotLeases(term, store);
     backupAdmin = new BackupAdmin(term, store, snapshotAdmin, clock, fileService);
     tableAdmin = new TableAdmin(store, monitor, clock, regionAdmin, undoSnapshots);

@@ -3,6 +3,7 @@ package io.regionstore.regionserver;
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.HeartbeatRequest;
 import io.regionstore.protocol.LifetimeExtension;
+import io.regionstore.protocol.LifetimeExtensions;
 import io.regionstore.protocol.WallClockJumpDetector;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -95,7 +96,11 @@ final class ClockReplica {
                 heartbeat.getReportedTimeMicros() - nowMicros - offsetMicros);
     jumpDetector.recordVote(
         heartbeat.hasVoteStartMicros() ? heartbeat.getVoteStartMicros() : Long.MAX_VALUE);
-    lifetimeExtensions = heartbeat.getLifetimeExtensionsList();
+    // A master of 0.4.0 sends neither field, and the cells must keep their lifetimes under it.
+    lifetimeExtensions =
+        heartbeat.hasVoteStartMicros()
+            ? heartbeat.getLifetimeExtensionsList()
+            : LifetimeExtensions.selectReached(lifetimeExtensions, heartbeat.getLatestTimeMicros());
     // A lead over a lower bound can be a step that the new master has not seen.
     long delayMicros =
         heartbeat.getIsClusterTimeLowerBound() ? 0 : offsetMicros - receivedOffsetMicros;

@@ -3,6 +3,7 @@ package io.regionstore.regionserver;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.protocol.HeartbeatRequest;
+import io.regionstore.protocol.LifetimeExtension;
 import org.junit.jupiter.api.Test;
 
 class ClockReplicaTest {
@@ -18,6 +19,24 @@ class ClockReplicaTest {
     clock.applyHeartbeat(HeartbeatRequest.getDefaultInstance());
 
     assertThat(clock.getTimeMicros()).isZero();
+  }
+
+  @Test
+  void keepsExtensionsUnderOldMasterUntilTheirJumpIsCorrected() {
+    var extension =
+        LifetimeExtension.newBuilder().setEndMicros(1).setSizeMicros(OFFSET_MICROS).build();
+    var heartbeat =
+        HeartbeatRequest.newBuilder()
+            .setClusterTimeMicros(OFFSET_MICROS)
+            .setLatestTimeMicros(OFFSET_MICROS);
+    clock.applyHeartbeat(
+        heartbeat.clone().setVoteStartMicros(1).addLifetimeExtensions(extension).build());
+
+    clock.applyHeartbeat(heartbeat.build());
+    assertThat(clock.getLifetimeExtensions()).containsExactly(extension);
+
+    clock.applyHeartbeat(heartbeat.setClusterTimeMicros(1).setLatestTimeMicros(1).build());
+    assertThat(clock.getLifetimeExtensions()).isEmpty();
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.regionstore.master.store.BootClockSample;
 import io.regionstore.protocol.ClusterTimes;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,10 @@ final class BootClocks {
       return ClockBounds.computeMedian(runningTimesByHost).clampOffset(changeMicros);
     }
 
+    boolean isByMajority(int knownHostCount) {
+      return isMajority(runningTimesByHost.size(), knownHostCount);
+    }
+
     /** Returns whether a minority of the hosts claims that the wall clocks have fallen behind. */
     boolean isContradictedBy(long changeMicros, int knownHostCount) {
       long hostCount =
@@ -43,7 +48,7 @@ final class BootClocks {
                   time -> ClusterTimes.filterForwardStep(time.minOffsetMicros() - changeMicros) > 0)
               .count();
       return ClusterTimes.filterForwardStep(clampChange(changeMicros) - changeMicros) > 0
-          && 2 * hostCount <= Math.min(knownHostCount, MAX_STORED_COUNT);
+          && !isMajority(hostCount, knownHostCount);
     }
   }
 
@@ -51,7 +56,13 @@ final class BootClocks {
       String host, WallClockReading reading, ClockBounds bounds, long receiveNanos) {}
 
   private final Map<Long, Sample> samplesByClockId = new TreeMap<>();
+  private final Map<String, Long> bootIdsByProcessName = new HashMap<>();
+  private final Map<String, Long> rebootNanosByHost = new HashMap<>();
   private boolean hasUnstoredClock;
+
+  private static boolean isMajority(long hostCount, int knownHostCount) {
+    return 2 * hostCount > Math.min(knownHostCount, MAX_STORED_COUNT);
+  }
 
   void recordReading(String host, WallClockReading reading, long sendNanos, long receiveNanos) {
     // Containers and cloned machines can share a boot id, and still have different clocks.
@@ -64,6 +75,21 @@ final class BootClocks {
                 ClockBounds.fromReading(reading.getBootClockMicros(), sendNanos, receiveNanos),
                 receiveNanos));
     hasUnstoredClock |= previous == null && samplesByClockId.size() <= MAX_STORED_COUNT;
+    Long previousBootId = bootIdsByProcessName.put(reading.getProcessName(), reading.getBootId());
+    if (previousBootId != null && previousBootId != reading.getBootId()) {
+      rebootNanosByHost.put(host, receiveNanos);
+    }
+  }
+
+  /**
+   * Returns whether half of the hosts have reported a reboot within a minute of {@code timeNanos}.
+   */
+  boolean hasMassRebootAround(long timeNanos, int knownHostCount) {
+    long rebootCount =
+        rebootNanosByHost.values().stream()
+            .filter(nanos -> Math.abs(timeNanos - nanos) <= MAX_SAMPLE_AGE.toNanos())
+            .count();
+    return 2 * rebootCount >= knownHostCount;
   }
 
   /** Returns whether a clock has responded for the first time since the previous call. */

@@ -4,12 +4,14 @@ import io.regionstore.master.store.ClockOffsets;
 import io.regionstore.master.store.ClockState;
 import io.regionstore.master.store.ClockStep;
 import io.regionstore.master.store.ClockSteps;
+import io.regionstore.master.store.LifetimeExtensionState;
 import io.regionstore.master.store.MetadataEdit;
 import io.regionstore.master.store.MetadataRows;
 import io.regionstore.master.store.MetadataState;
 import io.regionstore.master.store.SnapshotRecord;
 import io.regionstore.master.store.TableRecord;
 import io.regionstore.protocol.ClusterTimes;
+import io.regionstore.protocol.LifetimeExtensions;
 import io.regionstore.protocol.RetiredRules;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.StoreException;
@@ -17,7 +19,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** Converts the pending steps and provisional rule change times that 0.3.0 stored. */
+/** Converts the pending steps and provisional rule change times that earlier releases stored. */
 public final class ClockMigration {
   private ClockMigration() {}
 
@@ -44,6 +46,29 @@ public final class ClockMigration {
                     .setLagMicros(lagMicros)
                     .setMaxTimestampMicros(storedTimeMicros));
     return ClockState.newBuilder().setUptimeMicros(storedTimeMicros).setOffsets(offsets).build();
+  }
+
+  /**
+   * Returns the stored state, with the lifetime extensions if a master of 0.4.0 has dropped them.
+   * It may have seen the correction of a jump, which they have not followed.
+   */
+  static ClockState recoverExtensions(
+      ClockState state, LifetimeExtensionState copy, long storedTimeMicros) {
+    if (state.hasLifetimeExtensions()) {
+      return state;
+    }
+    long latestMicros = storedTimeMicros - Math.min(0, state.getOffsets().getLatestLagMicros());
+    return state.toBuilder()
+        .setLifetimeExtensions(
+            copy.toBuilder()
+                .clearEntries()
+                .addAllEntries(
+                    copy.getEntriesList().stream()
+                        .filter(
+                            entry ->
+                                LifetimeExtensions.isReached(entry.getExtension(), latestMicros))
+                        .toList()))
+        .build();
   }
 
   /** Applies {@link #finalizeRuleChanges} to every table and snapshot. */

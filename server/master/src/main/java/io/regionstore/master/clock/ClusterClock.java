@@ -2,6 +2,8 @@ package io.regionstore.master.clock;
 
 import io.regionstore.master.store.BootClockSample;
 import io.regionstore.master.store.ClockState;
+import io.regionstore.master.store.IdCounters;
+import io.regionstore.master.store.LifetimeExtensionState;
 import io.regionstore.master.store.MetadataEdit;
 import io.regionstore.master.store.MetadataRows;
 import io.regionstore.master.store.MetadataState;
@@ -11,6 +13,8 @@ import io.regionstore.master.term.MasterTerm;
 import io.regionstore.protocol.ClockStatus;
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.HeartbeatRequest;
+import io.regionstore.protocol.LifetimeExtension;
+import io.regionstore.protocol.LifetimeExtensions;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.protocol.WallClockJumpDetector;
 import io.regionstore.runtime.ErrorCode;
@@ -103,6 +107,9 @@ public final class ClusterClock {
   /** The downtime before this term, while it is the last step and no boot clock has measured it. */
   private Optional<Downtime> unmeasuredDowntime = Optional.empty();
 
+  /** The monotonic time of the last step, until it is confirmed or attributed to a reboot. */
+  private OptionalLong lastStepMicros = OptionalLong.empty();
+
   private long slewMicros;
   private long lastVoteMicros;
   private long lastSequence;
@@ -126,7 +133,10 @@ public final class ClusterClock {
     MetadataState metadata = store.getState();
     initialState =
         metadata.getClockState().hasOffsets()
-            ? metadata.getClockState()
+            ? ClockMigration.recoverExtensions(
+                metadata.getClockState(),
+                metadata.getCounters().getLifetimeExtensions(),
+                metadata.getClusterTimeMicros())
             : ClockMigration.convertSteps(
                 metadata.getClockSteps(), metadata.getClusterTimeMicros());
     steps = new UnconfirmedSteps(initialState, getStepDelayMicros());
@@ -211,10 +221,30 @@ public final class ClusterClock {
     return isAvailable() ? getTimeMicros() : store.getState().getClusterTimeMicros();
   }
 
+  /** Returns {@code schema} with this cluster's lifetime extensions, for a backup or a replica. */
+  public TableSchema exportSchema(TableSchema schema) {
+    return schema.toBuilder().addAllLifetimeExtensions(steps.listExtensions()).build();
+  }
+
+  /** Returns those of {@code extensions} that a table in this cluster has to store. */
+  public List<LifetimeExtension> importExtensions(List<LifetimeExtension> extensions) {
+    return LifetimeExtensions.selectReached(extensions, estimateLatestTimeMicros()).stream()
+        .filter(extension -> !steps.getExtensions().tracksInterval(extension))
+        .toList();
+  }
+
+  /** Returns the latest time that may be correct. It is unbounded until a majority has voted. */
+  private long estimateLatestTimeMicros() {
+    return hasSynchronized() ? computeTimes().getMaxTimeMicros() : Long.MAX_VALUE;
+  }
+
   /** Returns the schema of a backup with final times. See {@link ClockMigration}. */
   public TableSchema importSchema(TableSchema schema) {
     return ClockMigration.finalizeBackupSchema(
-        schema,
+        schema.toBuilder()
+            .clearLifetimeExtensions()
+            .addAllLifetimeExtensions(importExtensions(schema.getLifetimeExtensionsList()))
+            .build(),
         ClockMigration.hasProvisionalTime(schema)
             ? getSynchronizedTimes()
             : ClusterTimes.createWithoutSteps(Long.MAX_VALUE));
@@ -250,7 +280,7 @@ public final class ClusterClock {
       warnings.add(
           "a downtime or step of cluster time is unconfirmed: " + ClusterTimes.CONFIRMATION_ADVICE);
     }
-    if (steps.hasOnlyPossibleError()) {
+    if (steps.hasOnlyPossibleError(computeToleranceMicros())) {
       warnings.add(
           "the clocks may be behind since a downtime or step, so a jump ahead would extend lifetimes: "
               + ClusterTimes.CONFIRMATION_ADVICE);
@@ -285,7 +315,8 @@ public final class ClusterClock {
                 ClusterTimes.checkStatedTimeError(offsetMicros - expectedOffsetMicros);
               }
               steps.confirmSteps();
-              return store.update(this::putTimeRows);
+              forgetConfirmedSteps();
+              return store.update(this::putClockRows);
             })
         .thenApply(_ -> getStatus());
   }
@@ -416,7 +447,9 @@ public final class ClusterClock {
       recordedOffsetMicros +=
           ClockBounds.clampToDrift(offsetMicros - recordedOffsetMicros, elapsedMicros);
     }
-    boolean hasChanged = applyLateProof() || hasStepped || hasSynchronized() != wasSynchronized;
+    boolean followsReboot = applyRebootBeforeStep();
+    boolean hasChanged =
+        applyLateProof() || followsReboot || hasStepped || hasSynchronized() != wasSynchronized;
     storeTimeIfDue(hasChanged);
     if (hasSynchronized()) {
       availability.complete(null);
@@ -463,7 +496,7 @@ public final class ClusterClock {
    * uptime does not advance, because that would expire the ids of running operations.
    */
   private boolean applyLateProof() {
-    if (unmeasuredDowntime.isEmpty() || !hasUnconfirmedStep()) {
+    if (unmeasuredDowntime.isEmpty()) {
       return false;
     }
     Downtime downtime = unmeasuredDowntime.get();
@@ -499,11 +532,19 @@ public final class ClusterClock {
     // 0.1.0 stored no time, so any earlier time may be the correct one.
     long stepMicros = hasTablesWithoutTime ? nowMicros : downtime.sizeMicros() - provedMicros;
     if (!ClusterTimes.isStep(stepMicros)) {
+      // Hosts without a hardware clock boot at the time of their shutdown.
+      if (proof.isEmpty() && hasSynchronized() && initialState.getBootClocksCount() > 0) {
+        steps.recordPossibleDowntime(nowMicros);
+      }
       return provedMicros;
     }
     if (proof.isPresent() && hasSynchronized()) {
       steps.recordMeasuredDowntime(
           stepMicros, downtime.sizeMicros(), proof.get().suspendMicros(), nowMicros);
+      // The hosts that have not rebooted disagree with the others, so they may have been paused.
+      if (!proof.get().isByMajority(voters.countHosts())) {
+        steps.recordPossibleDowntime(nowMicros);
+      }
     } else {
       steps.recordUnmeasuredDowntime(stepMicros, nowMicros);
     }
@@ -512,7 +553,15 @@ public final class ClusterClock {
 
   private void confirmAgedSteps() {
     if (hasSynchronized() && !steps.getOffsets().isEmpty()) {
-      steps.confirmAgedSteps(computeToleranceMicros());
+      steps.confirmAgedSteps(computeToleranceMicros(), getMonotonicMicros() + offsetMicros);
+      forgetConfirmedSteps();
+    }
+  }
+
+  private void forgetConfirmedSteps() {
+    if (steps.getOffsets().isEmpty()) {
+      unmeasuredDowntime = Optional.empty();
+      lastStepMicros = OptionalLong.empty();
     }
   }
 
@@ -540,6 +589,23 @@ public final class ClusterClock {
     LOGGER.warn("Cluster time has stepped by {} ms", stepMicros / 1_000);
     // One hardware clock sets both clocks after a suspend, so their agreement proves nothing.
     steps.recordStep(stepMicros, suspendDetector.consumeSuspendMicros(), nowMicros);
+    lastStepMicros = OptionalLong.of(getMonotonicMicros());
+  }
+
+  /**
+   * Returns true if the last step has turned out to follow a reboot of most hosts, during which
+   * this one may have been paused. A heartbeat reports the clock before a poll reports the reboot.
+   */
+  private boolean applyRebootBeforeStep() {
+    if (lastStepMicros.isEmpty()
+        || !voters
+            .getBootClocks()
+            .hasMassRebootAround(lastStepMicros.getAsLong() * 1_000, voters.countHosts())) {
+      return false;
+    }
+    steps.recordPossibleDowntime(lastStepMicros.getAsLong() + offsetMicros);
+    lastStepMicros = OptionalLong.empty();
+    return true;
   }
 
   private void storeTimeIfDue(boolean hasChanged) {
@@ -564,9 +630,19 @@ public final class ClusterClock {
                 long maxTimeMicros = hasSynchronized() ? timeMicros : Long.MAX_VALUE;
                 ClockMigration.finalizeSchemas(metadata, maxTimeMicros, edit);
               }
-              putTimeRows(edit);
+              putClockRows(edit);
             }),
         "storing the cluster time");
+  }
+
+  /** Only for this class's own edits: that of another component may have changed the counters. */
+  private void putClockRows(MetadataEdit edit) {
+    putTimeRows(edit);
+    IdCounters counters = store.getState().getCounters();
+    LifetimeExtensionState extensions = steps.getExtensions().toMessage();
+    if (!extensions.equals(counters.getLifetimeExtensions())) {
+      edit.putRow(MetadataRows.of(counters.toBuilder().setLifetimeExtensions(extensions).build()));
+    }
   }
 
   private void putTimeRows(MetadataEdit edit) {

@@ -5,8 +5,6 @@ import io.regionstore.master.store.LifetimeExtensionState.Entry;
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.LifetimeExtension;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -17,7 +15,7 @@ import java.util.List;
  * time is added to the lifetimes that have started since. These keep their ages across the jump.
  */
 final class LifetimeExtensionTracker {
-  /** Bounds the metadata row and the heartbeats. The smallest extension is dropped first. */
+  /** Bounds the metadata row and the heartbeats. Further entries are merged. */
   private static final int MAX_ENTRY_COUNT = 32;
 
   /** Covers the delay of the region servers' copies of the time. */
@@ -38,6 +36,16 @@ final class LifetimeExtensionTracker {
         .map(LifetimeExtensionTracker::limitSize)
         .filter(LifetimeExtensionTracker::isEffective)
         .toList();
+  }
+
+  /** Returns whether an entry has the interval of {@code extension}, whatever its size is now. */
+  boolean tracksInterval(LifetimeExtension extension) {
+    return entries.stream()
+        .map(Entry::getExtension)
+        .anyMatch(
+            own ->
+                own.getStartMicros() == extension.getStartMicros()
+                    && own.getEndMicros() == extension.getEndMicros());
   }
 
   /** Returns how far the latest time may be behind. {@code Long.MAX_VALUE} is unbounded. */
@@ -64,10 +72,13 @@ final class LifetimeExtensionTracker {
           Entry.newBuilder().setExtension(extension).setMaxSizeMicros(maxErrorMicros).build());
     }
     if (entries.size() > MAX_ENTRY_COUNT) {
-      entries.remove(
-          Collections.min(
-              entries, Comparator.comparingLong(entry -> limitSize(entry).getSizeMicros())));
+      mergeNearestEntries();
     }
+    recordFall(before, after);
+  }
+
+  /** Records that the latest time has fallen, so that it may be behind by the difference. */
+  void recordFall(ClusterTimes before, ClusterTimes after) {
     long fallMicros = ClusterTimes.filterForwardStep(before.latestMicros() - after.latestMicros());
     if (fallMicros > 0) {
       recordPossibleError(after, fallMicros);
@@ -96,6 +107,53 @@ final class LifetimeExtensionTracker {
     long startMicros = times.trustedMicros() - START_MARGIN_MICROS;
     errorStartMicros = maxErrorMicros == 0 ? startMicros : Math.min(errorStartMicros, startMicros);
     maxErrorMicros += Math.min(errorMicros, Long.MAX_VALUE - maxErrorMicros);
+  }
+
+  /**
+   * Replaces two entries by one that covers both, so no cell expires early. It selects the pair for
+   * which cells expire least late.
+   */
+  private void mergeNearestEntries() {
+    int firstIndex = 0;
+    int secondIndex = 0;
+    long minDelayMicros = Long.MAX_VALUE;
+    for (int first = 0; first < entries.size(); first++) {
+      for (int second = first + 1; second < entries.size(); second++) {
+        long delayMicros = computeMergeDelayMicros(entries.get(first), entries.get(second));
+        if (delayMicros < minDelayMicros) {
+          minDelayMicros = delayMicros;
+          firstIndex = first;
+          secondIndex = second;
+        }
+      }
+    }
+    Entry removed = entries.remove(secondIndex);
+    entries.set(firstIndex, mergeEntries(entries.get(firstIndex), removed));
+  }
+
+  /** A final entry must not follow later jumps, so it merges only with another final one. */
+  private static long computeMergeDelayMicros(Entry first, Entry second) {
+    if ((first.getMaxSizeMicros() == 0) != (second.getMaxSizeMicros() == 0)) {
+      return Long.MAX_VALUE;
+    }
+    long firstMicros = first.getExtension().getSizeMicros();
+    long secondMicros = second.getExtension().getSizeMicros();
+    return first.getExtension().getStartMicros() == second.getExtension().getStartMicros()
+        ? Math.abs(firstMicros - secondMicros)
+        : Math.max(Math.abs(firstMicros), Math.abs(secondMicros));
+  }
+
+  private static Entry mergeEntries(Entry first, Entry second) {
+    LifetimeExtension other = second.getExtension();
+    Entry.Builder result =
+        first.toBuilder()
+            .setMaxSizeMicros(Math.max(first.getMaxSizeMicros(), second.getMaxSizeMicros()));
+    LifetimeExtension.Builder extension = result.getExtensionBuilder();
+    extension
+        .setStartMicros(Math.min(extension.getStartMicros(), other.getStartMicros()))
+        .setEndMicros(Math.max(extension.getEndMicros(), other.getEndMicros()))
+        .setSizeMicros(Math.max(extension.getSizeMicros(), other.getSizeMicros()));
+    return result.build();
   }
 
   private static Entry addSize(Entry entry, long sizeMicros) {

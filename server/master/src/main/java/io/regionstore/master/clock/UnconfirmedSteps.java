@@ -7,6 +7,9 @@ import java.util.List;
 
 /** Applies each step of cluster time to the times that may be correct, and to the lifetimes. */
 final class UnconfirmedSteps {
+  /** Bounds the error that running time dismisses, because a later table may have any age limit. */
+  private static final long MAX_DISMISSED_ERROR_MICROS = 60_000_000;
+
   private final PreviousClockOffsets offsets;
   private final LifetimeExtensionTracker extensions;
 
@@ -21,6 +24,15 @@ final class UnconfirmedSteps {
 
   List<LifetimeExtension> listExtensions() {
     return extensions.listExtensions();
+  }
+
+  LifetimeExtensionTracker getExtensions() {
+    return extensions;
+  }
+
+  /** Records that the clocks at {@code nowMicros} may omit any part of a downtime. */
+  void recordPossibleDowntime(long nowMicros) {
+    extensions.recordDowntime(offsets.computeTimes(nowMicros));
   }
 
   /**
@@ -72,17 +84,20 @@ final class UnconfirmedSteps {
     }
   }
 
-  void confirmAgedSteps(long toleranceMicros) {
+  void confirmAgedSteps(long toleranceMicros, long nowMicros) {
+    ClusterTimes before = offsets.computeTimes(nowMicros);
     offsets.confirmAgedSteps(toleranceMicros);
+    extensions.recordFall(before, offsets.computeTimes(nowMicros));
+    long maxErrorMicros = Math.min(toleranceMicros, MAX_DISMISSED_ERROR_MICROS);
     // A small step does not bound the part of a downtime that the clocks omit.
-    if (offsets.isEmpty() && extensions.getMaxErrorMicros() <= toleranceMicros) {
+    if (offsets.isEmpty() && extensions.getMaxErrorMicros() <= maxErrorMicros) {
       extensions.confirmTime();
     }
   }
 
-  /** Returns whether running time has confirmed every step, and the clocks may still be behind. */
-  boolean hasOnlyPossibleError() {
-    return offsets.isEmpty() && extensions.getMaxErrorMicros() > 0;
+  /** Returns whether no step is unconfirmed, and the clocks may still be behind. */
+  boolean hasOnlyPossibleError(long toleranceMicros) {
+    return offsets.isEmpty() && extensions.getMaxErrorMicros() > toleranceMicros;
   }
 
   void confirmSteps() {

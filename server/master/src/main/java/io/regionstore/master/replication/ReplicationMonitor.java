@@ -156,7 +156,7 @@ public final class ReplicationMonitor {
             schema -> {
               reportedReplicas.put(
                   replicationId, new Observation(request.getStatus(), term.getNowNanos()));
-              return schema;
+              return clock.exportSchema(schema);
             });
   }
 
@@ -433,7 +433,10 @@ public final class ReplicationMonitor {
                         .getClient(source)
                         .callMaster(
                             ReplicationMethods.REPORT_REPLICA, request, /* isWrite= */ false))
-            .thenCompose(sourceSchema -> adoptSchema(schema, sourceSchema))
+            .thenCompose(
+                sourceSchema ->
+                    adoptSchema(schema, sourceSchema)
+                        .thenCompose(_ -> adoptExtensions(schema, sourceSchema)))
             .handle(
                 (_, failure) -> {
                   exchangeErrors.put(
@@ -467,6 +470,29 @@ public final class ReplicationMonitor {
                   }
                 })
             .thenAccept(_ -> {});
+  }
+
+  /** The source's extensions follow its clocks, and change without a new version of its schema. */
+  private CompletableFuture<Void> adoptExtensions(TableSchema replica, TableSchema source) {
+    TableRecord table = state.findTable(replica.getName());
+    if (!term.isActive() || table == null || !clock.isSynchronized()) {
+      return Futures.completedVoid();
+    }
+    Consumer<TableSchema.Builder> adoption =
+        schema -> {
+          if (schema.getTableId() == replica.getTableId() && Replicas.isFollowing(schema.build())) {
+            ExtensionAdoption.adoptExtensions(
+                schema,
+                clock.importExtensions(schema.getLifetimeExtensionsList()),
+                clock.importExtensions(source.getLifetimeExtensionsList()),
+                clock.estimateTimeMicros());
+          }
+        };
+    TableSchema.Builder adopted = table.getSchema().toBuilder();
+    adoption.accept(adopted);
+    return adopted.getLifetimeExtensionsList().equals(table.getSchema().getLifetimeExtensionsList())
+        ? Futures.completedVoid()
+        : tableAdmin.updateSchema(adopted.getName(), adoption).thenAccept(_ -> {});
   }
 
   private Map<Long, List<RegionRecord>> groupByOwner(long tableId) {

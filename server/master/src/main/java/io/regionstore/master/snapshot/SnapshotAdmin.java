@@ -2,6 +2,7 @@ package io.regionstore.master.snapshot;
 
 import static io.regionstore.runtime.StoreException.checkArgument;
 
+import io.regionstore.master.clock.ClusterClock;
 import io.regionstore.master.store.MetadataEdit;
 import io.regionstore.master.store.MetadataRows;
 import io.regionstore.master.store.MetadataState;
@@ -40,6 +41,7 @@ public final class SnapshotAdmin {
   private final SnapshotIndex snapshots;
   private final RegionAdmin regionAdmin;
   private final SnapshotWriter writer;
+  private final ClusterClock clock;
   private final SnapshotQuota quota;
   private final TableQuota tableQuota;
 
@@ -47,7 +49,12 @@ public final class SnapshotAdmin {
   private final TaskLimiter copyLimiter = new TaskLimiter(1);
 
   public SnapshotAdmin(
-      MasterTerm term, MetadataStore store, RegionAdmin regionAdmin, SnapshotWriter writer) {
+      MasterTerm term,
+      MetadataStore store,
+      RegionAdmin regionAdmin,
+      SnapshotWriter writer,
+      ClusterClock clock) {
+    this.clock = clock;
     this.store = store;
     this.state = store.getState();
     this.snapshots = state.getSnapshots();
@@ -91,7 +98,8 @@ public final class SnapshotAdmin {
     return store.read(
         () ->
             SnapshotPage.newBuilder()
-                .setSchema(snapshots.getByHandle(request.getSnapshot()).getSchema())
+                .setSchema(
+                    clock.exportSchema(snapshots.getByHandle(request.getSnapshot()).getSchema()))
                 .addAllRegions(
                     snapshots
                         .streamRegionRecords(

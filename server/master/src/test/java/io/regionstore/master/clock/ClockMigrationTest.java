@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.regionstore.master.store.ClockState;
 import io.regionstore.master.store.ClockStep;
 import io.regionstore.master.store.ClockSteps;
+import io.regionstore.master.store.LifetimeExtensionState;
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.RetiredRules;
 import io.regionstore.protocol.TableSchema;
@@ -41,6 +42,21 @@ class ClockMigrationTest {
                 STORED_MICROS,
                 /* reportedLagMicros= */ 0,
                 /* maxLagMicros= */ 0));
+  }
+
+  @Test
+  void recoversExtensionsThatOldMasterHasDropped() {
+    var copy = LifetimeExtensionState.newBuilder().setMaxErrorMicros(Long.MAX_VALUE);
+    copy.addEntriesBuilder().getExtensionBuilder().setSizeMicros(STORED_MICROS);
+    LifetimeExtensionState expected = copy.build();
+    // The old master has seen the correction of this jump.
+    copy.addEntriesBuilder().getExtensionBuilder().setSizeMicros(STORED_MICROS + HOUR_MICROS);
+
+    ClockState state =
+        ClockMigration.recoverExtensions(
+            ClockState.getDefaultInstance(), copy.build(), STORED_MICROS);
+
+    assertThat(state.getLifetimeExtensions()).isEqualTo(expected);
   }
 
   /** The rule changed at the true time 100, and the clocks are behind at the upgrade. */

@@ -196,16 +196,19 @@ public final class ReadHandler {
               : createOverloadRejection();
       return ScanResponse.newBuilder().setRejection(rejection).build();
     }
-    ClusterTimes times = host.cluster().getClusterTimes();
-    if (ExpiryCheck.mayScanExpiredCell(region.getStore(), routes.getSchema(), times)) {
-      return rejectScan(
-          Rejections.createFromFailure(times.createExpiredCellError("the scan may return")));
-    }
     long previousLsn = context.getNewestLsn();
+    ClusterTimes times = host.cluster().getClusterTimes();
     ScanResponse page =
-        region
-            .getStore()
-            .scanPage(restrictPageSize(request), routes.getSchema(), timeMicros, context);
+        ExpiryCheck.scanPage(
+            region.getStore(),
+            restrictPageSize(request),
+            routes.getSchema(),
+            timeMicros,
+            times,
+            context);
+    if (page.hasRejection()) {
+      return page;
+    }
     if (region.getRangeLocks().rejectsPage(request, page)) {
       return ScanResponse.newBuilder().setRejection(Rejections.RANGE_LOCKED).build();
     }

@@ -168,6 +168,24 @@ class DowntimeTest extends ClockScenario {
     assertNothingIsRefused();
   }
 
+  /** The cluster observes the same as for clocks that gain the downtime in every reboot. */
+  @Test
+  @Tag("expected-failure")
+  void keepsExpiredCellsOnDiskAcrossUnconfirmedPowerOffs() {
+    setRetention(Retention.keepFor(Duration.ofHours(12)));
+    script.put("row", "expired");
+
+    for (int day = 1; day <= 3; day++) {
+      restartCluster(Duration.ofDays(day));
+      script.simulation.runFor(STEP_DELAY.plusSeconds(10));
+      compactTable();
+    }
+
+    assertThat(script.get("row")).isEmpty();
+    stepClocks(Duration.ZERO);
+    assertThat(script.get("row")).contains("expired");
+  }
+
   /** The cluster observes the same as for clocks that boot ahead, when the counter is live. */
   @Test
   @Tag("expected-failure")

@@ -12,12 +12,14 @@ import io.regionstore.client.TableChange;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.Node.Role;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Every clock is correct, and cluster time lacks a suspend or a downtime until a majority votes.
@@ -186,15 +188,39 @@ class LaggingTimeTest extends ClockScenario {
 
   /** The region's range of timestamps includes those that the lag expires, but no cell has one. */
   @Test
-  @Tag("expected-failure")
-  void largeSkewWithoutMajorityBlocksScanOfLiveCells() {
+  void largeSkewWithoutMajorityBlocksNoScanOfLiveCells() {
     stopMajority();
     putLiveCellsAroundCutoff();
 
     stepClocks(Duration.ofMinutes(2));
 
+    assertThat(script.await(script.table.countRows(Scan.ALL))).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void largeSkewWithoutMajorityBlocksOnlyPageWithExpiringCell(boolean isReverse) {
+    setRetention(AGE_LIMIT);
+    var liveKeys = new ArrayList<String>();
+    for (int index = 100; index < 140; index++) {
+      liveKeys.add("live-" + index);
+      script.put(liveKeys.getLast(), "v".repeat(20_000));
+    }
+    putCounter(
+        getWallClockMicros() - Duration.ofMinutes(55).toNanos() / 1_000, "live-139-expiring");
+    script.await(script.admin.flushTable(TABLE));
+    stopMajority();
+
+    stepClocks(Duration.ofMinutes(10));
+
+    Scan liveRows = Scan.forRange("live-", "live-139-");
+    assertThat(script.scanKeys(isReverse ? liveRows.withReverseOrder() : liveRows))
+        .isEqualTo(isReverse ? liveKeys.reversed() : liveKeys);
+    assertThat(script.await(script.table.countRows(liveRows))).isEqualTo(liveKeys.size());
     assertThat(
-            script.simulation.awaitFailure(script.table.countRows(Scan.ALL), Duration.ofMinutes(5)))
+            script.simulation.awaitFailure(
+                script.table.scanToList(isReverse ? Scan.ALL.withReverseOrder() : Scan.ALL),
+                Duration.ofMinutes(5)))
         .hasMessageContaining("may have expired");
   }
 

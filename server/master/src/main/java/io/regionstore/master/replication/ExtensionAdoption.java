@@ -1,0 +1,52 @@
+package io.regionstore.master.replication;
+
+import io.regionstore.protocol.AgeLimits;
+import io.regionstore.protocol.LifetimeExtension;
+import io.regionstore.protocol.LifetimeExtensions;
+import io.regionstore.protocol.TableSchema;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Gives a replica the lifetime extensions of its source. They arrive only with the correction of
+ * the source's clocks, so the replica copies every row again if it may have erased such a cell.
+ */
+final class ExtensionAdoption {
+  /** Covers the time until the replica's region servers have the new schema. */
+  private static final long ERASURE_MARGIN_MICROS = 60_000_000;
+
+  private ExtensionAdoption() {}
+
+  /**
+   * Sets the extensions of {@code schema}. It keeps those that the source omits, as one with a
+   * master of 0.4.0 does.
+   */
+  static void adoptExtensions(
+      TableSchema.Builder schema,
+      List<LifetimeExtension> ownExtensions,
+      List<LifetimeExtension> sourceExtensions,
+      long nowMicros) {
+    long shortestAgeMicros = AgeLimits.findShortestMicros(schema.build());
+    long minLiveTimestampMicros = nowMicros - AgeLimits.findLongestMicros(schema.build());
+    long toleranceMicros = AgeLimits.computeToleranceMicros(shortestAgeMicros);
+    var extensions = new ArrayList<>(ownExtensions);
+    boolean mayHaveErasedCells = false;
+    for (LifetimeExtension extension : sourceExtensions) {
+      if (extension.getSizeMicros() > toleranceMicros
+          && LifetimeExtensions.getShiftedEndMicros(extension) >= minLiveTimestampMicros
+          && extensions.stream()
+              .noneMatch(own -> LifetimeExtensions.covers(own, extension, toleranceMicros))) {
+        extensions.removeIf(own -> LifetimeExtensions.covers(extension, own, 0));
+        extensions.add(extension);
+        mayHaveErasedCells |=
+            nowMicros + ERASURE_MARGIN_MICROS - extension.getStartMicros() > shortestAgeMicros;
+      }
+    }
+    schema.clearLifetimeExtensions().addAllLifetimeExtensions(extensions);
+    if (mayHaveErasedCells) {
+      schema
+          .getReplicaSourceBuilder()
+          .setCopyGeneration(schema.getReplicaSource().getCopyGeneration() + 1);
+    }
+  }
+}
