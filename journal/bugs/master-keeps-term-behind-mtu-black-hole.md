@@ -6,10 +6,12 @@
 
 **Cause.** The probes of that comparison were small, so they passed a link on which the heartbeats failed.
 
-**Fix.** Each probe carries 2 KiB of padding.
+**Fix.** Each probe carries 2 KiB of padding, and so does its response. A master also resigns, at most once in 30 s, if most region servers have responded to no heartbeat for 5 s while a standby is connected with most.
 
-**Remains.** The responses are not padded, so a master that loses only the large responses to its heartbeats still keeps its term. Release 0.4.0 resigned whenever all heartbeats failed. That rule was not restored, and `BulkTakeoverTest` still expects no failover after 7 s of lost heartbeats.
+**A first fix padded only the requests.** A master that lost only the responses to its heartbeats still kept its term, and `BulkTakeoverTest` had been changed to expect no failover after 7 s of lost heartbeats. It has its assertion of 0.4.0 again.
 
-**Cost.** By calculation, a standby sends 20 KiB more a second. While the active master lacks most servers, each master sends up to 4 KiB a second for each server. Nothing was measured.
+**Rejected.** Leaving servers without heartbeats out of the master's count. If the standby shares that fault, its probes still pass, and the term would change every few seconds.
 
-**Tests.** `LastingPartitionTest#replacesLeaderWhoseLargeMessagesReachNoServer` failed without the padding. Two earlier versions, which used a real schema change, did not depend on the padding, so it treats every heartbeat as large. The remainder has the expected failure `#replacesLeaderWhoseHeartbeatResponsesAreLost`.
+**Cost.** By calculation, a standby exchanges 72 KiB a second with its nine sampled servers. While the active master lacks most servers, each master exchanges up to 8 KiB a second with each. Nothing was measured.
+
+**Tests.** In `LastingPartitionTest`, `replacesLeaderWhoseLargeMessagesReachNoServer` failed without the requests' padding. Two earlier versions, which used a real schema change, did not depend on the padding, so it treats every heartbeat as large. `replacesLeaderWhoseHeartbeatResponsesAreLost` was an expected failure. `replacesLeaderThatReceivesNoLargeMessage` and `keepsLeaderWithoutHeartbeatResponsesIfStandbyIsCutOff` are new.

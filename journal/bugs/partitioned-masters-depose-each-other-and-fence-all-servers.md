@@ -48,7 +48,7 @@ A standby without a witness waits 1.5 s for a refusing leader, which it replaced
 
 - A master of 0.4.0 keeps its faults. As a standby it deposes a leader that it cannot call, so terms still change in a mixed cluster: 14 in 42 s between masters that refused each other, without an outage.
 - A leader that reaches at least half of the region servers fences the others, and so does one that reaches any of them if no standby is better.
-- A change of a schema or of rights makes a master that has been cut off for 10 s fence every server, because it cannot return otherwise.
+- A change of a schema or of rights made a master that had been cut off for 10 s fence every server, [until a later fix](schema-change-on-cut-off-master-fences-all-servers.md).
 - The masters compared only the servers that had registered, [until a later fix](master-keeps-term-beside-unregistered-server.md).
 
 **The minute without a master.** One earlier fault test on a saturated machine had no active master for 60 s, and its logs are lost. Masters that take each other for dead under overload doubled their timeout to 64 s, as in the last form above, so killing the leader then explains it. That is a guess.

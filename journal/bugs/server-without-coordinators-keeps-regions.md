@@ -15,7 +15,15 @@ A master resigns if a fence has failed for about 10 s while most servers reach m
 
 **Cost.** Two small calls per shard and second. Such a server keeps its regions for about 9 s.
 
-**What remains.** If most region servers are cut off from the coordinators, their regions stay.
-
 **Tests.** In `PartialPartitionTest`, `reassignsRegionsOfServerThatReachesNoCoordinator`, `reassignsRegionsOfServerThatCannotCallMaster` and
 `masterResignsIfOnlyItCannotReachReplicasOfDeadServersLog` failed without the fix.
+
+## If most servers are cut off
+
+At first their regions stayed, because a symptom of most servers did not count. It now counts at a third of the rate, so they are fenced after about 20 s, if the master and an eighth of the processes are connected.
+
+A first version tripled the timeout instead. When the first server reconnected, the timeout fell back below the time that the others had accumulated, and they were fenced at once.
+
+The cost is up to eight times the load on the connected servers. With fewer of them, the regions stay: they still serve reads, which an overload would end too.
+
+In `UnhandledFaultTest`, `reassignsRegionsIfMostServersReachNoCoordinator` was an expected failure, `keepsRegionsIfMostServersReconnectLate` failed with the first version, and `reassignsRegionsIfOneOfNineServersReachesCoordinators` is the expected failure for the remainder.

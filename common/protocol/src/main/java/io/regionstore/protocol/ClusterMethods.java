@@ -35,8 +35,8 @@ public final class ClusterMethods {
           TrafficClass.CONTROL,
           new HeartbeatCodec(),
           Codec.forProtobuf(HeartbeatResponse.parser()));
-  public static final RpcMethod<ProbePeerRequest, BoolValue> PROBE_PEER =
-      defineMethod(292, "ProbePeer", ProbePeerRequest.parser(), BoolValue.parser());
+  public static final RpcMethod<ProbePeerRequest, ProbePeerResponse> PROBE_PEER =
+      defineMethod(292, "ProbePeer", ProbePeerRequest.parser(), ProbePeerResponse.parser());
   public static final RpcMethod<OpenRegionsRequest, Empty> OPEN_REGIONS =
       defineMethod(211, "OpenRegions", OpenRegionsRequest.parser(), Empty.parser());
   public static final RpcMethod<ReleaseRegionRequest, Empty> RELEASE_REGION =

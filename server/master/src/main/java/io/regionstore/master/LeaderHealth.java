@@ -32,6 +32,11 @@ final class LeaderHealth {
   /** For a stall that no probe explains, and for a fence. */
   private static final int LONG_TIMEOUT_FACTOR = 10;
 
+  /**
+   * Outlasts a server's start, and a standby's last successful probe of a server that has failed.
+   */
+  private static final Duration MIN_HEARTBEAT_OUTAGE = Duration.ofSeconds(4);
+
   /** At the end of an outage, either side's probes can succeed first. */
   private static final int MIN_STANDBY_LEAD_CHECK_COUNT = 2;
 
@@ -46,6 +51,9 @@ final class LeaderHealth {
   private final Duration failureTimeout;
   private final Map<Set<String>, Long> receiveNanosByReachedNames = new HashMap<>();
   private int standbyLeadCheckCount;
+
+  /** Until when a standby's last report shows that it reaches most region servers. */
+  private long standbyConnectionExpiryNanos;
 
   /** The standbys' successful reads from the coordinators since this master's last one. */
   private int coordinatorLeadReportCount;
@@ -62,6 +70,7 @@ final class LeaderHealth {
     this.monitor = monitor;
     this.recovery = recovery;
     failureTimeout = term.getSetting(MasterSettings.FAILURE_TIMEOUT);
+    standbyConnectionExpiryNanos = term.getNowNanos();
     term.runPeriodically(
         term.getSetting(MasterSettings.HEARTBEAT_INTERVAL), this::compareWithStandbys);
   }
@@ -74,6 +83,10 @@ final class LeaderHealth {
   void recordStandbyReport(WatchRequest request) {
     receiveNanosByReachedNames.put(
         Set.copyOf(request.getOperationalFileServerNamesList()), term.getNowNanos());
+    // A standby of 0.4.0 surveys no region server.
+    if (request.getReachesRegionServers() || !request.getComparesConnectivity()) {
+      standbyConnectionExpiryNanos = term.getNowNanos() + failureTimeout.toNanos() / 2;
+    }
     if (request.getHasReachedCoordinators()
         && request.getOperationalFileServerNamesCount() >= FileRecords.WRITE_QUORUM) {
       coordinatorLeadReportCount++;
@@ -107,6 +120,13 @@ final class LeaderHealth {
         && fileServers.getServers().stream().noneMatch(RemoteServer::hasSlowDisk)
         && 2 * monitor.listAssignableServers().size() > monitor.listJoinedServers().size()) {
       return Optional.of("its log is stalled while other logs progress");
+    }
+    // The survey can pass a link on which the heartbeats fail, so no standby would take over.
+    if (term.getNowNanos() - standbyConnectionExpiryNanos < 0
+        && monitor.areMostProcessesUnresponsive(
+            MIN_HEARTBEAT_OUTAGE.plus(failureTimeout).plus(getTimeoutExtension()))) {
+      return Optional.of(
+          "its heartbeats get no response from region servers that a standby reaches");
     }
     return Optional.empty();
   }

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * A standby's probes of the leader of one term. A standby's own failed calls never end a term,
@@ -53,7 +54,7 @@ final class LeaderWatch {
   private static final int RELAYED_TIMEOUT_FACTOR = 3;
 
   /** The region servers that a standby surveys while the leader is well connected. */
-  private static final int SAMPLE_SIZE = 5;
+  private static final int SAMPLE_SIZE = 9;
 
   /** The standby that watches. */
   interface Listener {
@@ -106,6 +107,7 @@ final class LeaderWatch {
   private int betterConnectedRoundCount;
   private int worseConnectedRoundCount;
   private boolean hasReachedCoordinators;
+  private boolean reachesMostServers;
   private boolean isClusterBusy;
   private boolean hasDirectResponse;
   private boolean holdsNoTerm;
@@ -183,6 +185,7 @@ final class LeaderWatch {
     long connectedCount = addresses.stream().filter(survey::isConnected).count();
     boolean isBetter = isLeaderInDoubt && connectedCount > 2L * connectivity.getConnectedCount();
     boolean isWorse = !isLeaderInDoubt && 2 * connectedCount < addresses.size();
+    reachesMostServers = 2 * connectedCount > addresses.size();
     betterConnectedRoundCount = isBetter ? betterConnectedRoundCount + 1 : 0;
     worseConnectedRoundCount = isWorse ? worseConnectedRoundCount + 1 : 0;
     listener.handleConnectivity(
@@ -202,6 +205,10 @@ final class LeaderWatch {
         .addAllOperationalFileServerNames(probes.listReachedFileServerNames())
         .setHasReachedCoordinators(hasReachedCoordinators)
         .setComparesConnectivity(true)
+        .setReachesRegionServers(
+            reachesMostServers
+                && listener.hasValidCertificate()
+                && fileService.getDirectory().reachesWriteQuorum())
         .build();
   }
 
@@ -252,11 +259,13 @@ final class LeaderWatch {
 
   private void processServerList(ServerList list) {
     probes.setRegionServers(list.getServersList());
+    // Neighbouring addresses tend to share a rack, so the sample has equal distances.
+    List<String> addresses =
+        list.getServersList().stream().map(ServerRecord::getAddress).distinct().sorted().toList();
+    int sampleSize = Math.min(SAMPLE_SIZE, addresses.size());
     sampledAddresses =
-        list.getServersList().stream()
-            .map(ServerRecord::getAddress)
-            .distinct()
-            .limit(SAMPLE_SIZE)
+        IntStream.range(0, sampleSize)
+            .mapToObj(index -> addresses.get((2 * index + 1) * addresses.size() / (2 * sampleSize)))
             .map(Address::parse)
             .toList();
     isClusterBusy = list.getHasBusyProcess();

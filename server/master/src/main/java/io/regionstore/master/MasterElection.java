@@ -435,9 +435,12 @@ final class MasterElection {
     if (hasElapsed(lastRegistryReadNanos, MAX_COORDINATION_OUTAGE)) {
       return Optional.of("the coordination store is unreachable");
     }
-    // A fixed limit would end every term if the metadata takes longer than that to load.
+    // A fixed limit would end every term if the metadata takes longer than that to load. A master
+    // without file servers loads nothing.
+    boolean isLoading =
+        role instanceof Activating it && it.fileService().getDirectory().reachesWriteQuorum();
     Duration maxActivationTime =
-        MAX_ACTIVATION_TIME.multipliedBy(1L << Math.max(0, timeoutDoublings - 1));
+        MAX_ACTIVATION_TIME.multipliedBy(isLoading ? 1L << Math.max(0, timeoutDoublings - 1) : 1);
     if (role instanceof Activating activating
         && (hasElapsed(activating.term().getLastActivationStepNanos(), maxActivationTime)
             || hasElapsed(

@@ -3,13 +3,13 @@ package io.regionstore.regionserver;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.protobuf.BoolValue;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.coordination.WallClockService;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.HeartbeatRequest;
 import io.regionstore.protocol.HeartbeatResponse;
 import io.regionstore.protocol.ProbePeerRequest;
+import io.regionstore.protocol.ProbePeerResponse;
 import io.regionstore.protocol.ShardHeartbeat;
 import io.regionstore.protocol.ShardStatus;
 import io.regionstore.rpc.Address;
@@ -112,15 +112,20 @@ final class HeartbeatResponder {
   }
 
   /** A rejected certificate is a response of the peer, and a refused connection is none. */
-  private CompletableFuture<BoolValue> probePeer(ProbePeerRequest request) {
+  private CompletableFuture<ProbePeerResponse> probePeer(ProbePeerRequest request) {
     if (request.getRequiresFileServers()
         && !requireNonNull(shardsByIndex.get(0)).reachesFileServers.getAsBoolean()) {
-      return completedFuture(BoolValue.of(false));
+      return completedFuture(ProbePeerResponse.getDefaultInstance());
     }
     return LivenessProbe.sendProbe(
             process.transport(),
             Address.parse(request.getAddress()),
             Duration.ofMillis(request.getTimeoutMillis()))
-        .handle((_, failure) -> BoolValue.of(failure == null || !Futures.isTransient(failure)));
+        .handle(
+            (_, failure) ->
+                ProbePeerResponse.newBuilder()
+                    .setHasResponded(failure == null || !Futures.isTransient(failure))
+                    .setPadding(request.getPadding())
+                    .build());
   }
 }

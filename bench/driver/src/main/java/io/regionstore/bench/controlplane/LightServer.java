@@ -3,7 +3,6 @@ package io.regionstore.bench.controlplane;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.protobuf.BoolValue;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.coordination.WallClockService;
 import io.regionstore.coordination.ZooKeeperStore;
@@ -21,6 +20,7 @@ import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.HeartbeatRequest;
 import io.regionstore.protocol.HeartbeatResponse;
+import io.regionstore.protocol.ProbePeerResponse;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegisterRequest;
 import io.regionstore.protocol.ShardHeartbeat;
@@ -162,7 +162,9 @@ final class LightServer implements AutoCloseable {
                     transport,
                     Address.parse(request.getAddress()),
                     Duration.ofMillis(request.getTimeoutMillis()))
-                .handle((_, failure) -> BoolValue.of(failure == null)));
+                .handle(
+                    (_, failure) ->
+                        ProbePeerResponse.newBuilder().setHasResponded(failure == null).build()));
     return Futures.awaitAll(IntStream.range(0, SHARD_COUNT).mapToObj(this::registerShard).toList());
   }
 

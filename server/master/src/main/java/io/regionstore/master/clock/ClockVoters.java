@@ -132,6 +132,18 @@ public final class ClockVoters {
         .min();
   }
 
+  /** Returns whether most hosts have a responding process other than {@code processName}. */
+  boolean hasMajorityWithout(String processName) {
+    long respondingHostCount =
+        state.getClockVoters().stream()
+            .filter(voter -> !voter.getName().equals(processName))
+            .filter(voter -> findSample(voter, MAX_SAMPLE_AGE).isPresent())
+            .map(ClockVoters::getHost)
+            .distinct()
+            .count();
+    return 2 * respondingHostCount > countHosts();
+  }
+
   int countHosts() {
     return listHostClocks().size();
   }

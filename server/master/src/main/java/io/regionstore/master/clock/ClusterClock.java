@@ -265,6 +265,7 @@ public final class ClusterClock {
                 : 0)
         .setHasMajority(hasMajority())
         .setChecksExpectedTime(true)
+        .setLacksMajorityWithoutMaster(!voters.hasMajorityWithout(term.getContext().name()))
         .addAllUnresponsiveProcessNames(voters.listUnresponsiveNames())
         .build();
   }

@@ -53,8 +53,8 @@ public final class ConnectivitySurvey {
               .transport()
               .call(address, ClusterMethods.PROBE_PEER, request, WINDOW.multipliedBy(2))
               .thenAccept(
-                  hasResponded -> {
-                    if (hasResponded.getValue()) {
+                  response -> {
+                    if (response.getHasResponded()) {
                       successNanosByAddress.put(address, getNowNanos());
                     }
                   });

@@ -178,6 +178,12 @@ public final class FailureDetector {
     return peer != null && (isSuspect(peer) || (peer.silence != null && peer.silence.isReported));
   }
 
+  /** Returns whether a response of {@code address} is overdue by more than {@code duration}. */
+  boolean isUnresponsiveFor(Address address, Duration duration) {
+    Peer peer = peersByAddress.get(address);
+    return peer != null && peer.unresponsiveNanos - peer.extensionNanos > duration.toNanos();
+  }
+
   /** Returns whether any peer responds, which shows that this process is not cut off from all. */
   boolean hasResponsivePeer() {
     return peersByAddress.values().stream().anyMatch(peer -> peer.isConnected && !isSuspect(peer));

@@ -16,13 +16,19 @@ final class FenceGate {
   private final MasterTerm term;
   private final ServerRegistry registry;
   private final FailureDetector detector;
+  private final ServerDiscovery discovery;
   private long lastIsolationNanos;
   private int waitingChangeCount;
 
-  FenceGate(MasterTerm term, ServerRegistry registry, FailureDetector detector) {
+  FenceGate(
+      MasterTerm term,
+      ServerRegistry registry,
+      FailureDetector detector,
+      ServerDiscovery discovery) {
     this.term = term;
     this.registry = registry;
     this.detector = detector;
+    this.discovery = discovery;
     lastIsolationNanos = term.getNowNanos() - RECONNECTION_TIME.toNanos();
   }
 
@@ -36,7 +42,7 @@ final class FenceGate {
     if (!detector.hasResponsivePeer()) {
       lastIsolationNanos = term.getNowNanos();
     }
-    if (waitingChangeCount > 0
+    if ((waitingChangeCount > 0 && !discovery.isRunning(server.getProcessAddress()))
         || term.getNowNanos() - lastIsolationNanos >= RECONNECTION_TIME.toNanos()) {
       registry.declareDead(server, verdict.reason());
     } else {
@@ -44,7 +50,10 @@ final class FenceGate {
     }
   }
 
-  /** Applies all verdicts until {@code change} ends, which needs each server's reply or fence. */
+  /**
+   * Until {@code change} ends, which needs each server's reply or fence, applies the verdicts on
+   * all servers that send the coordinators no heartbeats either.
+   */
   <T> CompletableFuture<T> openDuring(CompletableFuture<T> change) {
     waitingChangeCount++;
     return change.whenComplete((_, _) -> waitingChangeCount--);

@@ -42,6 +42,15 @@ final class HealthPolicy {
    */
   private static final int PARTITION_DECAY_DIVISOR = 4;
 
+  /** A disconnected server still serves reads, which the others must be able to take on. */
+  private static final int MAX_LOAD_FACTOR = 8;
+
+  /**
+   * The time counts this many times more slowly while most servers are disconnected, because after
+   * an outage of the coordinators, the first reconnect well before the last.
+   */
+  private static final int SHARED_DISCONNECTION_DIVISOR = 3;
+
   /** The fitness of a server for more regions, best first. */
   enum Health {
     HEALTHY,
@@ -164,8 +173,12 @@ final class HealthPolicy {
         continue;
       }
       long timeoutNanos = computeTimeout(symptom, reportInterval).toNanos();
+      Duration countedStep =
+          symptom == Symptom.DISCONNECTED && !areMostOthersFree(affectedServers)
+              ? step.dividedBy(SHARED_DISCONNECTION_DIVISOR)
+              : step;
       for (ServerSession server : selectAccountableServers(symptom, affectedServers)) {
-        if (advanceSymptom(server, symptom, step) >= timeoutNanos
+        if (advanceSymptom(server, symptom, countedStep) >= timeoutNanos
             && (registry.ownsRegions(server) || !server.isJoined())) {
           verdicts.add(new Verdict(server, symptom.description));
           recordVerdict(symptom);
@@ -228,7 +241,9 @@ final class HealthPolicy {
           case STALLED_LOG ->
               areMostOthersFree(servers)
                   && master.testAppendProgress(servers.getFirst(), failureTimeout.dividedBy(2));
-          case DISCONNECTED -> areMostOthersFree(servers) && master.isControlPlaneResponsive();
+          case DISCONNECTED ->
+              MAX_LOAD_FACTOR * countFreeProcesses(servers) >= Math.max(1, countJoinedProcesses())
+                  && master.isControlPlaneResponsive();
           case INVALID_CERTIFICATE -> canServeWithNewConnections();
         };
     return isAccountable ? servers : List.of();
@@ -255,16 +270,21 @@ final class HealthPolicy {
    * affectedServers}.
    */
   private boolean areMostOthersFree(List<ServerSession> affectedServers) {
+    long freeCount = countFreeProcesses(affectedServers);
+    return freeCount > 0 && 2 * freeCount >= countJoinedProcesses() - 1;
+  }
+
+  private long countFreeProcesses(List<ServerSession> affectedServers) {
     Set<ServerSession> affected = Set.copyOf(affectedServers);
-    List<ProcessSession> processes =
-        registry.listProcesses().stream().filter(ProcessSession::isJoined).toList();
-    long freeCount =
-        processes.stream()
-            .filter(
-                process ->
-                    process.shards.stream().anyMatch(it -> !affected.contains(it) && isServing(it)))
-            .count();
-    return freeCount > 0 && 2 * freeCount >= processes.size() - 1;
+    return registry.listProcesses().stream()
+        .filter(
+            process ->
+                process.shards.stream().anyMatch(it -> !affected.contains(it) && isServing(it)))
+        .count();
+  }
+
+  private long countJoinedProcesses() {
+    return registry.listProcesses().stream().filter(ProcessSession::isJoined).count();
   }
 
   private Set<ServerSession> listPausingServers() {

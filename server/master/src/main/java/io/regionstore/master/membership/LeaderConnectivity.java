@@ -32,12 +32,16 @@ public final class LeaderConnectivity {
   private long lastConnectedNanos;
 
   LeaderConnectivity(
-      MasterTerm term, ServerRegistry registry, FailureDetector detector, HealthPolicy policy) {
+      MasterTerm term,
+      ServerRegistry registry,
+      FailureDetector detector,
+      HealthPolicy policy,
+      ServerDiscovery discovery) {
     this.term = term;
     this.registry = registry;
     this.detector = detector;
     this.policy = policy;
-    discovery = new ServerDiscovery(term.getContext());
+    this.discovery = discovery;
     survey = new ConnectivitySurvey(term.getContext());
     lastConnectedNanos = term.getNowNanos();
   }

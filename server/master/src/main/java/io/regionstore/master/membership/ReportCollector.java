@@ -97,6 +97,7 @@ final class ReportCollector {
     session.isFirstReportDeferred = false;
     session.unreachableFileServerNames = report.getUnreachableFileServerNamesList();
     session.relayedFileServerNames = report.getRelayedFileServerNamesList();
+    session.unsealedSegmentIds = report.getUnsealedSegmentIdsList();
     session.splits = report.getSplitsList();
     session.requests = report.getRequests();
     session.latency.recordReport(session.requests);

@@ -8,6 +8,8 @@ import io.regionstore.protocol.NodeMethods;
 import io.regionstore.protocol.NodeRole;
 import io.regionstore.rpc.Address;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -17,12 +19,24 @@ import java.util.function.Consumer;
 final class ServerDiscovery {
   private static final Duration INTERVAL = Duration.ofSeconds(1);
 
+  /** Spans two discoveries. A coordinator lists an ended process for 3 s more. */
+  private static final Duration RETENTION = INTERVAL.multipliedBy(3);
+
   private final ProcessContext context;
+  private final Map<Address, Long> listingNanosByAddress = new HashMap<>();
   private long lastStartNanos;
 
   ServerDiscovery(ProcessContext context) {
     this.context = context;
     lastStartNanos = context.environment().getEventLoop().getMonotonicNanos();
+  }
+
+  /** Returns whether a recent discovery has found a process at {@code address}. */
+  boolean isRunning(Address address) {
+    Long listingNanos = listingNanosByAddress.get(address);
+    return listingNanos != null
+        && context.environment().getEventLoop().getMonotonicNanos() - listingNanos
+            < RETENTION.toNanos();
   }
 
   /** Passes each address to {@code listener} later, unless the last discovery is recent. */
@@ -34,6 +48,7 @@ final class ServerDiscovery {
       return;
     }
     lastStartNanos = nowNanos;
+    listingNanosByAddress.keySet().removeIf(address -> !isRunning(address));
     for (Address coordinator : context.settings().get(CoordinatorSettings.COORDINATORS)) {
       var _ =
           context
@@ -49,7 +64,9 @@ final class ServerDiscovery {
                           .map(NodeHeartbeat::getIdentity)
                           .filter(node -> node.getRole() == NodeRole.REGION_SERVER)
                           .map(node -> Address.parse(node.getAddress()))
-                          .forEach(listener));
+                          .forEach(
+                              listener.andThen(
+                                  address -> listingNanosByAddress.put(address, nowNanos))));
     }
   }
 }

@@ -106,8 +106,9 @@ public final class ServerMonitor {
             detector,
             new MasterObservations(term, store, probes.getFileService()),
             term.getSetting(MasterSettings.FAILURE_TIMEOUT));
-    fenceGate = new FenceGate(term, registry, detector);
-    connectivity = new LeaderConnectivity(term, registry, detector, policy);
+    var discovery = new ServerDiscovery(term.getContext());
+    fenceGate = new FenceGate(term, registry, detector, discovery);
+    connectivity = new LeaderConnectivity(term, registry, detector, policy, discovery);
     replayPeriod = new ReplayPeriod(term::getNowNanos);
   }
 
@@ -246,6 +247,10 @@ public final class ServerMonitor {
             .count();
   }
 
+  public boolean isStalled(ServerSession server) {
+    return policy.isStalled(server);
+  }
+
   public List<ServerSession> listStalledServers() {
     return registry.getSessions().stream().filter(policy::isStalled).toList();
   }
@@ -309,6 +314,16 @@ public final class ServerMonitor {
   public Duration getLogStallDuration(long serverId) {
     ServerSession session = findSession(serverId);
     return session == null ? Duration.ZERO : session.getLogStall();
+  }
+
+  /** Returns whether most processes have responded to no heartbeat for {@code duration}. */
+  public boolean areMostProcessesUnresponsive(Duration duration) {
+    List<ProcessSession> processes = registry.listProcesses();
+    return 2
+            * processes.stream()
+                .filter(it -> detector.isUnresponsiveFor(it.address, duration))
+                .count()
+        > processes.size();
   }
 
   /** Returns the failure timeout, or more after a delay that most servers have survived. */

@@ -46,6 +46,7 @@ public final class ServerSession {
   // The last report. Only ReportCollector assigns these.
   public ServerLoad load;
   public List<SplitReport> splits = List.of();
+  public List<Long> unsealedSegmentIds = List.of();
   public RequestReport requests = RequestReport.getDefaultInstance();
   List<String> unreachableFileServerNames = List.of();
   List<String> relayedFileServerNames = List.of();
@@ -97,6 +98,10 @@ public final class ServerSession {
   /** Returns the last status without its report, or an empty one unless the server is joined. */
   public ShardStatus getStatus() {
     return state instanceof Joined(var lastStatus) ? lastStatus : ShardStatus.getDefaultInstance();
+  }
+
+  public List<String> getUnreachableFileServerNames() {
+    return unreachableFileServerNames;
   }
 
   public boolean isDraining() {

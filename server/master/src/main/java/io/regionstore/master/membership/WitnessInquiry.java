@@ -47,12 +47,12 @@ final class WitnessInquiry {
           context
               .transport()
               .call(witness, ClusterMethods.PROBE_PEER, request, probeTimeout.multipliedBy(4)),
-          (hasResponded, _) -> {
+          (response, _) -> {
             pendingCount--;
-            if (hasResponded != null && hasResponded.getValue()) {
+            if (response != null && response.getHasResponded()) {
               hasReachedSuspect = true;
               firstResult.complete(Result.REACHED);
-            } else if (hasResponded != null) {
+            } else if (response != null) {
               confirmingWitness = witness;
               firstResult.complete(Result.NOT_REACHED);
             } else if (isFinished()) {

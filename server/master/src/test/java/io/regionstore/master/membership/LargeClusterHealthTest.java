@@ -3,12 +3,12 @@ package io.regionstore.master.membership;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.BoolValue;
 import io.regionstore.master.TestCluster;
 import io.regionstore.master.store.MetadataRow;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.HeartbeatRequest;
 import io.regionstore.protocol.HeartbeatResponse;
+import io.regionstore.protocol.ProbePeerResponse;
 import io.regionstore.protocol.RegisterRequest;
 import io.regionstore.protocol.ShardStatus;
 import io.regionstore.rpc.Address;
@@ -76,7 +76,9 @@ class LargeClusterHealthTest {
                     transport,
                     Address.parse(request.getAddress()),
                     Duration.ofMillis(request.getTimeoutMillis()))
-                .handle((_, failure) -> BoolValue.of(failure == null)));
+                .handle(
+                    (_, failure) ->
+                        ProbePeerResponse.newBuilder().setHasResponded(failure == null).build()));
     return process;
   }
 

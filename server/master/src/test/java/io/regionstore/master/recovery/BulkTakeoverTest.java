@@ -11,7 +11,6 @@ import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.MoveRegionRequest;
 import io.regionstore.protocol.RegionState;
 import io.regionstore.protocol.RegionSummary;
-import io.regionstore.rpc.Address;
 import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.SimulatedNetwork;
 import io.regionstore.simulation.SimulatedProcess;
@@ -114,19 +113,13 @@ class BulkTakeoverTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, false, 0", "7, false, 0", "7, true, 1"})
-  void waitsForFirstHeartbeatsAfterRestartOfCluster(
-      int outageSeconds, boolean isMasterCutOff, int expectedFailoverCount) {
+  @CsvSource({"3, 0", "7, 1"})
+  void waitsForFirstHeartbeatsAfterRestartOfCluster(int outageSeconds, int expectedFailoverCount) {
     addSecondOwner();
-    Address masterAddress = cluster.getActiveMaster().getAddress();
     long restartTerm = cluster.getMasterRecord().getTerm() + 1;
     List<String> processNames = List.of("master-0", "master-1", "server-0", "server-1");
     processNames.forEach(name -> cluster.getProcess(name).kill());
     network.dropMessages(NetworkRule.matchRequests(ClusterMethods.HEARTBEAT));
-    if (isMasterCutOff) {
-      network.dropConnections(masterAddress, TestCluster.getAddress("server-0"));
-      network.dropConnections(masterAddress, TestCluster.getAddress("server-1"));
-    }
     processNames.forEach(cluster::start);
 
     runForSeconds(outageSeconds);

@@ -14,6 +14,7 @@ import io.regionstore.master.term.MasterTerm;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.MasterRecord;
 import io.regionstore.protocol.RegionSummary;
+import io.regionstore.rpc.Address;
 import io.regionstore.rpc.TrafficClass;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
@@ -192,6 +193,28 @@ class StandbyTest {
     assertThat(cluster.findUnreadyReason(standbyName)).isEmpty();
 
     assertTakeoverKeepsRegions(cluster);
+  }
+
+  @Test
+  void isUnreadyIfItReachesOnlyTheFirstServers() {
+    var cluster = new TestCluster(1, 10, Map.of());
+    String standbyName = cluster.getStandbyName();
+    List<String> serverAddresses =
+        cluster.listMetadataRows().stream()
+            .filter(MetadataRow::hasServer)
+            .map(row -> row.getServer().getAddress())
+            .toList();
+
+    for (String address : serverAddresses.subList(3, 10)) {
+      cluster
+          .simulation
+          .getNetwork()
+          .partition(TestCluster.getAddress(standbyName), Address.parse(address));
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.findUnreadyReason(standbyName))
+        .contains("it is cut off from most region servers");
   }
 
   @Test

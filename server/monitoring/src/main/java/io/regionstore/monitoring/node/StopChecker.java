@@ -3,6 +3,8 @@ package io.regionstore.monitoring.node;
 import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.catalog.FileRecords;
+import io.regionstore.protocol.AdminMethods;
+import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.NodeHeartbeat;
 import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.protocol.NodeRecord;
@@ -60,6 +62,7 @@ final class StopChecker {
                     .thenCompose(nodes -> evaluateStop(nodeName, nodes.getNodesList(), observation))
                     .thenCompose(check -> addSpaceReasons(check, observation.later))
                     .thenCompose(check -> addLinkReasons(check, observation.later))
+                    .thenCompose(this::addClockReasons)
                     .thenCompose(check -> reserveIfAllowed(check, observation.later)));
   }
 
@@ -83,6 +86,37 @@ final class StopChecker {
     }
     return CoordinatorLinkCheck.listReasons(context.transport(), liveness, target.getName())
         .thenApply(reasons -> check.toBuilder().addAllReasons(reasons).build());
+  }
+
+  /**
+   * Without a majority of the clocks, a successor rejects the writes that depend on expiry. A
+   * standby fails the call, and its stop changes no term.
+   */
+  private CompletableFuture<NodeStopCheck> addClockReasons(NodeStopCheck check) {
+    NodeIdentity target = check.getNode().getIdentity();
+    if (check.getReasonsCount() > 0
+        || NodeStates.hasExited(check)
+        || target.getRole() != NodeRole.MASTER) {
+      return CompletableFuture.completedFuture(check);
+    }
+    return context
+        .transport()
+        .call(
+            Address.parse(target.getAddress()),
+            AdminMethods.GET_CLOCK_STATUS,
+            Empty.getDefaultInstance(),
+            OBSERVATION_PERIOD)
+        .thenApply(
+            status ->
+                status.getLacksMajorityWithoutMaster()
+                        && status.getUnresponsiveProcessNamesCount() > 0
+                    ? check.toBuilder()
+                        .addReasons(
+                            "its successor would reach no majority of the hosts' clocks: start %s, or declare them lost"
+                                .formatted(status.getUnresponsiveProcessNamesList()))
+                        .build()
+                    : check)
+        .exceptionally(_ -> check);
   }
 
   /** A refusal may be a firewall's, so a node that seems to have exited gets a reservation too. */

@@ -90,6 +90,23 @@ class StopCheckerTest extends NodeClusterFixture {
   }
 
   @Test
+  void refusesStopOfActiveMasterThatCompletesClockMajority() {
+    for (String name : List.of("region-server-2", "file-server-4", "file-server-3")) {
+      killNode(name);
+      runForSeconds(15);
+    }
+
+    assertThat(listReasons("master-1"))
+        .singleElement()
+        .asString()
+        .contains("no majority of the hosts' clocks", "file-server-3");
+
+    startNode("region-server-2");
+    runForSeconds(5);
+    assertThat(listReasons("master-1")).isEmpty();
+  }
+
+  @Test
   void refusesStopWhileAnotherNodeIsWarmingUp() {
     areIdleServicesWarmingUp = true;
 

@@ -5,14 +5,13 @@ import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.client.RegionInfo;
-import io.regionstore.client.Retention;
-import io.regionstore.client.TableChange;
 import io.regionstore.client.UndoMode;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
 import io.regionstore.faulttest.simulation.SimulatedCluster;
 import io.regionstore.metadata.MasterRegistry;
 import io.regionstore.protocol.ClusterMethods;
+import io.regionstore.protocol.MasterRecord;
 import io.regionstore.runtime.Futures;
 import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.SimulatedNetwork;
@@ -23,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -250,24 +248,6 @@ class LastingPartitionTest {
   }
 
   @Test
-  @Tag("expected-failure")
-  void keepsServersDuringSchemaChangeOnOnlyMasterThatIsCutOff() {
-    startCluster();
-    List<Long> epochs = listEpochs();
-    standby.getProcess().kill();
-    setLinks(leader, servers, Link.DROPPING, Link.DROPPING);
-    simulation.runFor(Duration.ofSeconds(15));
-
-    var change = List.<TableChange>of(new TableChange.AddFamily("new", Retention.KEEP_ALL));
-    var _ = script.admin.alterTable(TABLE, change);
-    simulation.runFor(Duration.ofSeconds(20));
-    network.healAll();
-    assertRowsAreServed();
-
-    assertThat(listEpochs()).isNotEqualTo(epochs);
-  }
-
-  @Test
   void replacesLeaderWhoseOnlyServerReachesNoFileServer() {
     startCluster(/* seed= */ 1, /* serverCount= */ 2, /* masterCount= */ 2);
     setLinks(leader, List.of(servers.getLast()), Link.DROPPING, Link.DROPPING);
@@ -317,17 +297,63 @@ class LastingPartitionTest {
   }
 
   @Test
-  @Tag("expected-failure")
   void replacesLeaderWhoseHeartbeatResponsesAreLost() {
+    startCluster();
+    List<Long> epochs = listEpochs();
+
+    dropHeartbeatResponses();
+
+    simulation.runFor(Duration.ofSeconds(8));
+    assertThat(script.cluster.getActiveMaster()).isEqualTo(standby);
+    assertServesWithStableTerm();
+    assertThat(listEpochs()).isEqualTo(epochs);
+  }
+
+  @Test
+  void keepsLeaderWithoutHeartbeatResponsesIfStandbyIsCutOff() {
+    startCluster();
+    long term = readTerm();
+    setLinks(standby, servers, Link.DROPPING, Link.DROPPING);
+
+    dropHeartbeatResponses();
+    simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(readTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void replacesLeaderThatReceivesNoLargeMessage() {
     startCluster();
 
     network.dropMessages(
         message ->
             message.destination().equals(leader.getAddress())
-                && message.method().equals(ClusterMethods.HEARTBEAT));
-    simulation.runFor(Duration.ofSeconds(30));
+                && (message.byteCount() > 1_280
+                    || message.method().equals(ClusterMethods.HEARTBEAT))
+                && servers.subList(1, 3).stream()
+                    .anyMatch(it -> it.getAddress().host().equals(message.source().host())));
 
-    assertThat(script.cluster.getActiveMaster()).isEqualTo(leader);
+    simulation.runFor(Duration.ofSeconds(8));
+    assertThat(script.cluster.getActiveMaster()).isEqualTo(standby);
+    assertServesWithStableTerm();
+  }
+
+  @Test
+  void replacesActivatingMasterWithoutFileServersAfterLongOutage() {
+    startCluster();
+    List<Node> fileServers = script.cluster.getNodes(Node.Role.FILE_SERVER);
+    fileServers.forEach(server -> server.getProcess().kill());
+    restartProcesses(List.of(leader, standby));
+    simulation.runFor(Duration.ofMinutes(6));
+    long term = readTerm();
+    simulation.runUntil(() -> readTerm() > term, Duration.ofMinutes(11));
+    boolean isLeaderClaiming = readMasterRecord().getName().equals(leader.getName());
+
+    fileServers.forEach(Node::start);
+    setLinks(isLeaderClaiming ? leader : standby, fileServers, Link.DROPPING, Link.DROPPING);
+
+    simulation.runFor(RECOVERY_TIMEOUT);
+    assertServesWithStableTerm();
   }
 
   @Test
@@ -370,6 +396,13 @@ class LastingPartitionTest {
             .filter(master -> !master.equals(leader))
             .findFirst()
             .orElseThrow();
+  }
+
+  private void dropHeartbeatResponses() {
+    network.dropMessages(
+        message ->
+            message.destination().equals(leader.getAddress())
+                && message.method().equals(ClusterMethods.HEARTBEAT));
   }
 
   private Link drawLink() {
@@ -432,7 +465,11 @@ class LastingPartitionTest {
   }
 
   private long readTerm() {
+    return readMasterRecord().getTerm();
+  }
+
+  private MasterRecord readMasterRecord() {
     byte[] record = simulation.getCoordination().read(MasterRegistry.PATH).orElseThrow().value();
-    return MasterRegistry.parseRecord(record).getTerm();
+    return MasterRegistry.parseRecord(record);
   }
 }

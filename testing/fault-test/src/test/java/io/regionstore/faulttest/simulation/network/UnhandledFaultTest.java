@@ -17,14 +17,35 @@ class UnhandledFaultTest {
   private final Node owner = script.findOwner("a");
 
   @Test
-  @Tag("expected-failure")
   void reassignsRegionsIfMostServersReachNoCoordinator() {
-    script.put("a", "value");
-    Node connectedServer = script.findOtherServer(owner);
+    Node connectedServer = disconnectAllServersButOne();
 
-    script.cluster.getNodes(Node.Role.REGION_SERVER).stream()
-        .filter(server -> !server.equals(connectedServer))
-        .forEach(server -> script.simulation.getCoordination().partition(server.getAddress()));
+    script.simulation.runFor(Duration.ofSeconds(25));
+
+    assertThat(script.findOwner("a")).isEqualTo(connectedServer);
+    script.put("a", "new value");
+    script.await(script.admin.flushTable(ScriptedCluster.TABLE));
+  }
+
+  @Test
+  void keepsRegionsIfMostServersReconnectLate() {
+    long epoch = script.findRegion("a").epoch();
+    disconnectAllServersButOne();
+    script.simulation.runFor(Duration.ofSeconds(15));
+
+    script.simulation.getCoordination().healAll();
+    script.simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(script.findRegion("a").epoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void reassignsRegionsIfOneOfNineServersReachesCoordinators() {
+    script.cluster.resizeRegionServers(9);
+    script.simulation.runFor(Duration.ofSeconds(5));
+    disconnectAllServersButOne();
+
     script.simulation.runFor(Duration.ofSeconds(60));
 
     assertThat(script.findOwner("a")).isEqualTo(owner);
@@ -44,5 +65,15 @@ class UnhandledFaultTest {
     script.simulation.runFor(Duration.ofSeconds(5));
 
     assertThat(script.findRegion("a").epoch()).isGreaterThan(epoch);
+  }
+
+  /** Returns the server that still reaches the coordinators. */
+  private Node disconnectAllServersButOne() {
+    script.put("a", "value");
+    Node connectedServer = script.findOtherServer(owner);
+    script.cluster.getNodes(Node.Role.REGION_SERVER).stream()
+        .filter(server -> !server.equals(connectedServer))
+        .forEach(server -> script.simulation.getCoordination().partition(server.getAddress()));
+    return connectedServer;
   }
 }
