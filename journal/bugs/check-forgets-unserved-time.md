@@ -16,7 +16,7 @@ It now requests reports first if it has such a region.
 
 ## Cost and limits
 
-One map entry per unserved region. A new master, or an owner that opens the region and then stalls, starts the 30 s again.
+One map entry per unserved region. An owner that serves the region and then stalls starts the 30 s again. So did a new master, [until a later fix](check-misses-unserved-region-and-open-segment.md).
 
 ## Test
 

@@ -8,6 +8,6 @@ An independent model tester saw `ok: true` in both states, while showing other b
 
 **Cost.** Two reads of each log record per check.
 
-**What remains.** The content of a live log's open segments is not examined, because only their writer knows their length.
+**What remains.** Open segments needed [a later fix](check-misses-unserved-region-and-open-segment.md).
 
 **Tests.** `LostRecordTest.checkReportsSegmentOfLiveLogWithoutCopy` and `checkReportsReferencedFileThatIsNotSealed` failed before the fix.

@@ -41,7 +41,7 @@ Six tests asserted a drain. Their partitions are unchanged, and they now assert 
 
 ## Limits
 
-- If the file servers are separated too, and no region server reaches all that the owner does, regions stay where they are. The old drain moved some of those. `RackPartitionTest.movesFlushedRegionToRackOfItsFilesWithoutRelay` is expected to fail.
+- If the file servers are separated too, and no region server reaches all that the owner does, only the regions whose files one server reaches are moved, by [a later fix](../bugs/region-stays-in-rack-without-its-files.md).
 - Copies between file servers, for repair and seals, are not relayed.
 - With many file servers and one bridge, finding it takes several rounds of probes.
 - The throughput of a relayed path was not measured. It copies each payload twice more.

@@ -25,12 +25,10 @@ These come from reading the code. None was reproduced.
 - A change stream that is enabled between two regions of one load file leaves that file half applied.
 - A split gives each spanning range delete the split key as a bound. Thousands of them with a key of 4 KiB can exceed a commit.
 - If the second commit of a merge fails, the merge reports a failure although it has taken effect.
-- `check` does not verify that change files exist.
 - An aggregate with 199,000 buckets and a long series prefix exceeds the message limit.
 
 ### Clocks
 
-- `node check-stop` ignores the clock majority.
 
 ### Backups and replication
 
@@ -45,15 +43,11 @@ These come from reading the code. None was reproduced.
 
 ### Masters and the file service
 
-- A background change of a schema, as by a replica or a restore, lets a cut-off master fence servers.
-- The limit on an activation doubles up to 640 s, also for a master that reaches no file server.
 - `node check-stop` tests the coordinators' RPC ports, so it misses a firewall that blocks only their quorum ports.
 - While one master runs 0.4.0, the two may rewrite the list of nodes once a second each.
-- A standby samples five region servers for its readiness, which may all be in one rack.
 - A process that outlives a restore of the coordinators has passed the restart check already.
 - The restart check passes on any status of a file server of 0.4.0, and skips a server that the old copy lists as declared lost.
 - Repair does not fall back to moving shards while a planned change of code keeps failing.
-- `check` has no warning for files that stay under-replicated because their new layout does not fit.
 
 ### Clients and the gateway
 
@@ -62,3 +56,7 @@ These come from reading the code. None was reproduced.
 - Under a byte limit, a large get delays small ones, and a steady stream of small loads may starve a large one.
 - A change stream sends no heartbeat through the gateway while it waits for memory or a limit.
 - A client with any right can hold the gateway's memory pools over many connections.
+
+## Leads that were no bugs
+
+- `check` does verify change files: `ClusterCheckTest.reportsChangeFileWithoutIntactReplica` passes on the unchanged code for them.

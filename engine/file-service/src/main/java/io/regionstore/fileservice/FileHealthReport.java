@@ -14,12 +14,15 @@ import java.util.OptionalDouble;
  *     being drained, or on two servers of one failure domain
  * @param underReplicatedSamples describes up to ten of those files and their replicas
  * @param unavailableFiles sealed files with no intact replica on a responsive file server
+ * @param emptyOpenFiles open files without a byte on a responsive file server. Only the writer
+ *     knows whether one has lost any
  */
 public record FileHealthReport(
     int fileCount,
     int underReplicatedFileCount,
     List<String> underReplicatedSamples,
     List<UnavailableFile> unavailableFiles,
+    List<UnavailableFile> emptyOpenFiles,
     Usage usage) {
   /**
    * The space that the files take.

@@ -11,6 +11,7 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.PeriodicTasks;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -176,6 +177,11 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
   @Override
   public long findTruncationLsn(long maxBytes) {
     return segments.findTruncationLsn(maxBytes - batches.getPendingBytes());
+  }
+
+  @Override
+  public List<Long> listUnsealedSegmentIds() {
+    return segments.listUnsealedSegmentIds();
   }
 
   @Override

@@ -23,6 +23,7 @@ final class Segment {
   private long storedBytes;
   private boolean hasFragment;
   private boolean hasFailed;
+  private boolean isSealed;
 
   Segment(FileWriter writer) {
     this.writer = writer;
@@ -73,6 +74,14 @@ final class Segment {
     }
     durableBytes += batch.getSizeBytes();
     lastDurableLsn = batch.getLastLsn();
+  }
+
+  boolean isSealed() {
+    return isSealed;
+  }
+
+  void markSealed() {
+    isSealed = true;
   }
 
   boolean hasFailed() {

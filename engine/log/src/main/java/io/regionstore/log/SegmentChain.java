@@ -117,6 +117,13 @@ final class SegmentChain {
     return segment.getDurableBytes() > 0 && segment.getLastDurableLsn() <= releasedLsn;
   }
 
+  List<Long> listUnsealedSegmentIds() {
+    return usedSegments.stream()
+        .filter(segment -> !segment.isSealed() && segment.getLastDurableLsn() > releasedLsn)
+        .map(Segment::getFileId)
+        .toList();
+  }
+
   long getRetainedBytes() {
     long retainedBytes = 0;
     for (Segment segment : usedSegments) {
@@ -264,7 +271,8 @@ final class SegmentChain {
         segment.hasFailed() || hasAppendsInFlight
             ? recoverSegment(segment)
             : segment.getWriter().seal().exceptionallyCompose(failure -> recoverSegment(segment));
-    Futures.logFailure(sealing, "sealing segment " + segment.getFileId());
+    Futures.logFailure(
+        sealing.thenRun(segment::markSealed), "sealing segment " + segment.getFileId());
   }
 
   private CompletableFuture<Void> recoverSegment(Segment segment) {

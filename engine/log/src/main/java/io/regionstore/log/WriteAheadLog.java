@@ -1,6 +1,7 @@
 package io.regionstore.log;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -49,6 +50,12 @@ public interface WriteAheadLog {
 
   /** Returns the size of the entries that {@link #truncateThrough} has not released. */
   long getRetainedBytes();
+
+  /**
+   * Returns the open segments with durable entries that are not released. The catalog does not tell
+   * them from empty ones.
+   */
+  List<Long> listUnsealedSegmentIds();
 
   /** Returns the size of the entries that are not durable yet. The caller keeps it bounded. */
   long getPendingBytes();

@@ -8,6 +8,7 @@ import io.regionstore.master.backup.BackupAdmin;
 import io.regionstore.master.backup.BackupJobManager;
 import io.regionstore.master.backup.BackupJobRun;
 import io.regionstore.master.balance.Balancer;
+import io.regionstore.master.balance.UnreadableRegionMover;
 import io.regionstore.master.clock.ClockVoters;
 import io.regionstore.master.clock.ClusterClock;
 import io.regionstore.master.gc.GarbageCollector;
@@ -17,6 +18,7 @@ import io.regionstore.master.membership.FailoverProbes;
 import io.regionstore.master.membership.MapPublisher;
 import io.regionstore.master.membership.PolicyPropagator;
 import io.regionstore.master.membership.ServerMonitor;
+import io.regionstore.master.recovery.InheritedOutages;
 import io.regionstore.master.recovery.Reconciler;
 import io.regionstore.master.recovery.ServerRecovery;
 import io.regionstore.master.recovery.SplitResolver;
@@ -55,7 +57,9 @@ import io.regionstore.protocol.LocateRequest;
 import io.regionstore.protocol.LocateResponse;
 import io.regionstore.runtime.Failpoint;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** The components of one term, once it owns the metadata region and has loaded its rows. */
@@ -75,6 +79,8 @@ final class ActiveMaster {
   final ClockVoters clockVoters;
   final ClusterClock clock;
   final Balancer balancer;
+  final UnreadableRegionMover unreadableRegionMover;
+  final FileRepairer repairer;
   final TableAdmin tableAdmin;
   final SnapshotAdmin snapshotAdmin;
   final UndoExpirer undoExpirer;
@@ -123,10 +129,12 @@ final class ActiveMaster {
     recovery = new ServerRecovery(term, store, monitor, logService, reconciler, priorities);
     health = new LeaderHealth(term, fileService.getDirectory(), metadataRegion, monitor, recovery);
     balancer = new Balancer(term, store.getState(), monitor);
+    unreadableRegionMover =
+        new UnreadableRegionMover(term, store.getState(), monitor, fileService, balancer);
     var splitResolver = new SplitResolver(term, store, priorities);
     List<MetadataStore> stores = List.of(store, metadataRegion.getRootStore());
     var references = new MetadataReferences(term, stores, fileService, logService);
-    var repairer = new FileRepairer(term.getContext(), fileService, references);
+    repairer = new FileRepairer(term.getContext(), fileService, references);
     regionAdmin =
         new RegionAdmin(
             term,
@@ -168,7 +176,16 @@ final class ActiveMaster {
             replications);
     checker =
         new ConsistencyChecker(
-            term, stores, recovery, splitResolver, merges, fileService, logService, repairer);
+            term,
+            stores,
+            recovery,
+            new InheritedOutages(term, store, monitor),
+            this::fetchUnsealedSegmentIds,
+            splitResolver,
+            merges,
+            fileService,
+            logService,
+            repairer);
     checkScheduler = new CheckScheduler(store, metadataRegion, fileService, checker::checkCluster);
     requestLimiter = new PendingRequestLimiter(term.getHeapBytes(), store.getState());
 
@@ -178,6 +195,7 @@ final class ActiveMaster {
     monitor.start();
     reconciler.start();
     balancer.start();
+    unreadableRegionMover.start();
 
     merges.start(clock);
     splitResolver.start();
@@ -208,6 +226,17 @@ final class ActiveMaster {
 
   CompletableFuture<LocateResponse> locate(LocateRequest request) {
     return store.probe().thenApply(_ -> lookUpLocations(request));
+  }
+
+  private CompletableFuture<Set<Long>> fetchUnsealedSegmentIds() {
+    return monitor
+        .refreshReports()
+        .thenApply(
+            _ -> {
+              var segmentIds = new HashSet<>(metadataRegion.listUnsealedSegmentIds());
+              monitor.listJoinedServers().forEach(it -> segmentIds.addAll(it.unsealedSegmentIds));
+              return segmentIds;
+            });
   }
 
   ServerList listServers() {

@@ -150,6 +150,8 @@ public final class Master implements Service {
                             .addAllWarnings(master.clock.listWarnings())
                             .addAllWarnings(master.undoExpirer.listWarnings())
                             .addAllWarnings(master.monitor.listRelayWarnings())
+                            .addAllWarnings(master.repairer.listWarnings())
+                            .addAllViolations(master.unreadableRegionMover.listViolations())
                             .addAllViolations(master.clock.listViolations())
                             .addAllViolations(master.growthLimiter.listViolations())
                             .build()));

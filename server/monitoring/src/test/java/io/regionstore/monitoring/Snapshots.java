@@ -95,6 +95,7 @@ final class Snapshots {
                 serverCount == 0 ? 3 : 0,
                 List.of(),
                 List.of(),
+                List.of(),
                 new FileHealthReport.Usage(4, 2_000_000, 3_300_000, OptionalDouble.of(41.5)))),
         GrowthRestriction.NO_RESTRICTION,
         List.of(),

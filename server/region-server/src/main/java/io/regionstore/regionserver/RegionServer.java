@@ -357,7 +357,7 @@ public final class RegionServer implements Service {
     }
     ShardStatus.Builder status = createStatus(incarnation).setMapVersion(mapVersion);
     return shard.getIsReportRequested()
-        ? status.setReport(createReport(incarnation.host()))
+        ? status.setReport(createReport(incarnation.host(), incarnation.log()))
         : status;
   }
 
@@ -384,7 +384,7 @@ public final class RegionServer implements Service {
         .addAllLocatedRegionIds(locatedRegionIds.drainIds());
   }
 
-  private ShardReport createReport(RegionHost host) {
+  private ShardReport createReport(RegionHost host, WriteAheadLog log) {
     RequestReport requests = host.takeRequestReport();
     if (requests.getReads().getRowCount() + requests.getWrites().getRowCount()
         >= MIN_WARMING_ROW_COUNT) {
@@ -394,6 +394,7 @@ public final class RegionServer implements Service {
         .setRequests(requests)
         .addAllSplits(host.reportSplits())
         .addAllRegions(host.reportRegions())
+        .addAllUnsealedSegmentIds(log.listUnsealedSegmentIds())
         .addAllUnreachableFileServerNames(fileService.getDirectory().listMissedServerNames())
         .addAllRelayedFileServerNames(
             fileService.getDirectory().getServers().stream()

@@ -54,6 +54,8 @@ public final class FileRepairer {
   /** File servers halt the cluster sooner, if the operator has not accepted older coordinators. */
   private static final Duration UNLISTED_COPY_DELAY = Duration.ofSeconds(5);
 
+  private static final Duration UNDER_REPLICATION_WARNING_DELAY = Duration.ofMinutes(15);
+
   private final Environment environment;
   private final FileServiceClient client;
   private final ReplicaRemover remover;
@@ -72,12 +74,16 @@ public final class FileRepairer {
       new OverdueTracker<>(DEGRADED_OPEN_FILE_TIMEOUT);
   private final OverdueTracker<Long> unavailableFiles = new OverdueTracker<>(UNLISTED_COPY_DELAY);
 
+  private final OverdueTracker<Long> underReplicatedFiles =
+      new OverdueTracker<>(UNDER_REPLICATION_WARNING_DELAY);
+
   /** The targets that failed in each file's last attempt. The next attempt draws targets anew. */
   private final Map<Long, Set<RemoteServer>> failedTargetsByFileId = new HashMap<>();
 
   private Set<String> inventoriedServerNames = Set.of();
   private long nextInventoryNanos;
   private int fileCount;
+  private int overdueFileCount;
   private boolean isClosed;
 
   public FileRepairer(
@@ -132,6 +138,16 @@ public final class FileRepairer {
             });
   }
 
+  /** Describes, for {@code check}, the files that repair has left under-replicated for long. */
+  public List<String> listWarnings() {
+    return overdueFileCount == 0
+        ? List.of()
+        : List.of(
+            ("%d files have been under-replicated for over %d minutes: unless their number falls,"
+                    + " repair needs more free space or more failure domains")
+                .formatted(overdueFileCount, UNDER_REPLICATION_WARNING_DELAY.toMinutes()));
+  }
+
   private CompletableFuture<?> refreshTasksIfDue() {
     EventLoop loop = environment.getEventLoop();
     if (loop.getMonotonicNanos() - nextInventoryNanos < 0
@@ -160,6 +176,16 @@ public final class FileRepairer {
     long nowNanos = environment.getEventLoop().getMonotonicNanos();
     forecast.addSample(nowNanos, inventory.getServers().getFreeBytesByName());
     return Futures.computeInBackground(environment, () -> createReplicaTasks(inventory, nowNanos))
+        .thenCombine(
+            Futures.computeInBackground(
+                environment,
+                () ->
+                    underReplicatedFiles.selectOverdue(
+                        inventory.findUnderReplicatedFileIds(), nowNanos)),
+            (tasks, overdueFileIds) -> {
+              overdueFileCount = overdueFileIds.size();
+              return tasks;
+            })
         .thenCombine(
             converter.createTasks(inventory),
             (tasks, conversions) -> {

@@ -164,9 +164,14 @@ final class ReplicaInventory {
     int underReplicatedCount = 0;
     var samples = new ArrayList<String>();
     var unavailableFiles = new ArrayList<UnavailableFile>();
+    var emptyOpenFiles = new ArrayList<UnavailableFile>();
     for (Map.Entry<Long, FileRecord> entry : listSuspectFiles()) {
       long fileId = entry.getKey();
       FileRecord file = entry.getValue();
+      if (!file.hasSealedLength() && servers.getLength(fileId, file) == 0) {
+        emptyOpenFiles.add(
+            new UnavailableFile(fileId, servers.listNeededServerNames(fileId, file)));
+      }
       if (isUnderReplicated(fileId, file)) {
         if (++underReplicatedCount <= MAX_SAMPLE_COUNT) {
           samples.add(servers.describeFile(fileId, file));
@@ -182,6 +187,7 @@ final class ReplicaInventory {
         underReplicatedCount,
         samples,
         unavailableFiles,
+        emptyOpenFiles,
         measureUsage(daysUntilFull));
   }
 
@@ -195,12 +201,17 @@ final class ReplicaInventory {
         daysUntilFull);
   }
 
-  /** Returns the open files that count as under-replicated. */
-  List<Long> findDegradedOpenFileIds() {
+  List<Long> findUnderReplicatedFileIds() {
     return listSuspectFiles().stream()
-        .filter(entry -> !entry.getValue().hasSealedLength())
         .filter(entry -> isUnderReplicated(entry.getKey(), entry.getValue()))
         .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Returns the open files that count as under-replicated. */
+  List<Long> findDegradedOpenFileIds() {
+    return findUnderReplicatedFileIds().stream()
+        .filter(fileId -> !getFileOrDefault(fileId).hasSealedLength())
         .toList();
   }
 

@@ -89,6 +89,14 @@ public final class Balancer {
     return moveIfElsewhere(record, targetId, Reason.MERGE);
   }
 
+  /** Starts a move to a server that reaches the region's files, and pins it like a manual one. */
+  void moveToFiles(RegionRecord record, long targetId) {
+    if (!mover.isMoving(record.getRegionId())) {
+      regionCooldowns.recordManualMove(record.getRegionId());
+      mover.startMove(new Move(record.getRegionId(), record.getOwnerId(), targetId), Reason.DRAIN);
+    }
+  }
+
   private CompletableFuture<Void> moveIfElsewhere(
       RegionRecord record, long targetId, Reason reason) {
     return record.getOwnerId() == targetId

@@ -233,7 +233,8 @@ public final class Reconciler {
       monitor.getReplayPeriod().recordRunningReplay();
     }
     long nowNanos = term.getNowNanos();
-    if (!unservedSinceNanosByRegionId.isEmpty()) {
+    // A region that opens on a server with a stalled log still takes no write.
+    if (!unservedSinceNanosByRegionId.isEmpty() && !monitor.isStalled(server)) {
       state.getOwnedRegionIds(server.getId()).stream()
           .filter(unservedSinceNanosByRegionId::containsKey)
           .filter(server.load::isServing)

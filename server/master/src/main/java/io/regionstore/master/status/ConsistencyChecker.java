@@ -6,6 +6,7 @@ import io.regionstore.fileservice.FileService.FileSummary;
 import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.fileservice.repair.FileRepairer;
 import io.regionstore.log.LogService;
+import io.regionstore.master.recovery.InheritedOutages;
 import io.regionstore.master.recovery.ServerRecovery;
 import io.regionstore.master.recovery.SplitResolver;
 import io.regionstore.master.store.CommitRules;
@@ -31,6 +32,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Verifies the invariants on one snapshot of the metadata.
@@ -57,17 +60,25 @@ public final class ConsistencyChecker {
   private final MetadataStore store;
   private final List<MetadataState> states;
   private final ServerRecovery recovery;
+  private final InheritedOutages inheritedOutages;
+  private final Supplier<CompletableFuture<Set<Long>>> unsealedSegmentIdSupplier;
   private final SplitResolver splitResolver;
   private final MergeCoordinator merges;
   private final FileServiceClient fileService;
   private final LogService logService;
   private final FileRepairer repairer;
 
-  /** The first of {@code stores} is the metadata table, and the second is the root record. */
+  /**
+   * The first of {@code stores} is the metadata table, and the second is the root record. {@code
+   * unsealedSegmentIdSupplier} returns the open segments in which writers have acknowledged
+   * entries.
+   */
   public ConsistencyChecker(
       MasterTerm term,
       List<MetadataStore> stores,
       ServerRecovery recovery,
+      InheritedOutages inheritedOutages,
+      Supplier<CompletableFuture<Set<Long>>> unsealedSegmentIdSupplier,
       SplitResolver splitResolver,
       MergeCoordinator merges,
       FileServiceClient fileService,
@@ -77,6 +88,8 @@ public final class ConsistencyChecker {
     this.store = stores.getFirst();
     this.states = stores.stream().map(MetadataStore::getState).toList();
     this.recovery = recovery;
+    this.inheritedOutages = inheritedOutages;
+    this.unsealedSegmentIdSupplier = unsealedSegmentIdSupplier;
     this.splitResolver = splitResolver;
     this.merges = merges;
     this.fileService = fileService;
@@ -85,8 +98,9 @@ public final class ConsistencyChecker {
   }
 
   public CompletableFuture<CheckReport> checkCluster() {
-    return recovery
-        .refreshUnservedRegions(MAX_SETTLING_TIME)
+    return inheritedOutages
+        .awaitSettled()
+        .thenCompose(_ -> recovery.refreshUnservedRegions(MAX_SETTLING_TIME))
         .thenCompose(_ -> store.read(this::takeSnapshot))
         .thenCompose(
             snapshot ->
@@ -169,9 +183,18 @@ public final class ConsistencyChecker {
   }
 
   private Snapshot takeSnapshot() {
+    var outagesByRegion = new LinkedHashMap<RegionRecord, String>();
+    String inheritedOutage =
+        "since this master became active, over %d s ago"
+            .formatted(InheritedOutages.GRACE_PERIOD.toSeconds());
+    String longOutage = "for over %d s".formatted(MAX_SETTLING_TIME.toSeconds());
+    inheritedOutages.listRegions().forEach(region -> outagesByRegion.put(region, inheritedOutage));
+    recovery
+        .listUnservedRegions(MAX_SETTLING_TIME)
+        .forEach(region -> outagesByRegion.put(region, longOutage));
     return new Snapshot(
         states.stream().map(MetadataState::prepareCopy).toList(),
-        recovery.listUnservedRegions(MAX_SETTLING_TIME),
+        outagesByRegion,
         recovery.describeLastFailures());
   }
 
@@ -188,15 +211,14 @@ public final class ConsistencyChecker {
         new ArrayList<>(
             findViolations(state, state.getTables().stream().map(TableRecord::getSchema).toList()));
     violations.addAll(findViolations(copies.getLast(), List.of(MetadataRegion.SCHEMA)));
-    for (RegionRecord region : snapshot.unservedRegions()) {
+    for (RegionRecord region : snapshot.outagesByRegion().keySet()) {
       String cause = snapshot.failuresByOwnerId().get(region.getOwnerId());
       violations.add(
           describe(
               "SINGLE_OWNER",
               region,
-              "has had no serving owner for over "
-                  + MAX_SETTLING_TIME.toSeconds()
-                  + " s"
+              "has had no serving owner "
+                  + snapshot.outagesByRegion().get(region)
                   + (cause == null ? "" : "; " + cause)));
     }
     var findings = new ArrayList<Finding>();
@@ -206,7 +228,10 @@ public final class ConsistencyChecker {
   }
 
   private CompletableFuture<Inventory> collectStorageInventory() {
-    CompletableFuture<Map<Long, List<Long>>> earlierSegmentIds = logService.listSegmentIds();
+    // Before the inventory, which must then show the entries of these segments.
+    CompletableFuture<Set<Long>> unsealedSegmentIds = unsealedSegmentIdSupplier.get();
+    CompletableFuture<Map<Long, List<Long>>> earlierSegmentIds =
+        unsealedSegmentIds.thenCompose(_ -> logService.listSegmentIds());
     CompletableFuture<List<FileSummary>> files =
         earlierSegmentIds.thenCompose(_ -> fileService.listFiles());
     // After the listing, so that the health report covers every file that was sealed in it.
@@ -220,6 +245,7 @@ public final class ConsistencyChecker {
                 new Inventory(
                     files.join(),
                     health.join(),
+                    unsealedSegmentIds.join(),
                     earlierSegmentIds.join(),
                     laterSegmentIds.join(),
                     splits.join()));
@@ -263,7 +289,7 @@ public final class ConsistencyChecker {
     Set<Long> existingFileIds =
         inventory.files().stream().map(FileSummary::fileId).collect(Collectors.toSet());
     var defectsByFileId = new HashMap<Long, String>();
-    for (FileHealthReport.UnavailableFile file : inventory.health().unavailableFiles()) {
+    for (FileHealthReport.UnavailableFile file : inventory.listUnavailableFiles()) {
       defectsByFileId.put(
           file.fileId(), "has no intact replica; it needs one of " + file.neededServerNames());
     }
@@ -341,7 +367,7 @@ public final class ConsistencyChecker {
 
   private record Snapshot(
       List<Supplier<MetadataState>> states,
-      List<RegionRecord> unservedRegions,
+      Map<RegionRecord, String> outagesByRegion,
       Map<Long, String> failuresByOwnerId) {}
 
   /** A violation, if {@code isViolatedIn} holds for one of the current states. */
@@ -350,9 +376,18 @@ public final class ConsistencyChecker {
   private record Inventory(
       List<FileSummary> files,
       FileHealthReport health,
+      Set<Long> unsealedSegmentIds,
       Map<Long, List<Long>> earlierSegmentIds,
       Map<Long, List<Long>> laterSegmentIds,
       List<SplitInTransition> splits) {
+    List<FileHealthReport.UnavailableFile> listUnavailableFiles() {
+      return Stream.concat(
+              health.unavailableFiles().stream(),
+              health.emptyOpenFiles().stream()
+                  .filter(file -> unsealedSegmentIds.contains(file.fileId())))
+          .toList();
+    }
+
     /** Returns the segments that a log listed both before and after the files were examined. */
     List<Long> listRetainedSegmentIds(long logId) {
       return earlierSegmentIds.getOrDefault(logId, List.of()).stream()

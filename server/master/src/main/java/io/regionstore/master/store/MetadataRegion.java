@@ -159,6 +159,10 @@ public final class MetadataRegion implements MetadataStorage {
     return log.getStallDuration();
   }
 
+  public List<Long> listUnsealedSegmentIds() {
+    return log.listUnsealedSegmentIds();
+  }
+
   /**
    * Throws {@code UNAVAILABLE} if full disks could make a commit wait while its range is offline,
    * or if it could take the space that a purge needs.

@@ -22,7 +22,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A record that the coordination store loses or rolls back is reported, and deletes no data. */
@@ -168,7 +167,6 @@ class LostRecordTest {
   }
 
   @Test
-  @Tag("expected-failure")
   void checkReportsOpenSegmentWithoutCopy() {
     long logId = getServerLogId();
     List<FileSummary> openSegments =
@@ -183,7 +181,7 @@ class LostRecordTest {
     openSegments.forEach(segment -> deleteReplicas(segment.fileId()));
 
     // Only the region server's memory still has the rows.
-    assertThat(cluster.check().getViolationsList()).isEmpty();
+    assertCheckReports("which has no intact replica");
   }
 
   private void deleteReplicas(long fileId) {

@@ -34,6 +34,10 @@ public final class HistoryChecker {
   private static final int MIN_SPLITS_FOR_P99 = 300;
   private static final int MAX_REPORTED_VIOLATIONS = 100;
   private static final String UNREACHABLE_FILE_TEXT = "has no intact replica";
+
+  /** Such an outage may be shorter than 30 s. A longer one gets another message. */
+  private static final String INHERITED_OUTAGE_TEXT = "since this master became active";
+
   private static final String AVAILABILITY_PREFIX = "AVAILABLE: ";
 
   private final Set<String> violations = new LinkedHashSet<>();
@@ -85,6 +89,7 @@ public final class HistoryChecker {
         outageViolations.clear();
         for (String violation : check.violations()) {
           if (violation.contains(UNREACHABLE_FILE_TEXT)
+              || violation.contains(INHERITED_OUTAGE_TEXT)
               || violation.startsWith(AVAILABILITY_PREFIX)) {
             outageViolations.add(violation);
           } else {

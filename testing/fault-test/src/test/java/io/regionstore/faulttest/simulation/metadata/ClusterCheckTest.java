@@ -4,6 +4,8 @@ import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.defineTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.client.RegionInfo;
+import io.regionstore.client.TableChange;
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
@@ -16,7 +18,6 @@ import io.regionstore.simulation.NetworkRule;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The violations that the cluster's check finds outside the metadata. */
@@ -47,7 +48,6 @@ class ClusterCheckTest {
   }
 
   @Test
-  @Tag("expected-failure")
   void reportsUnservedRegionAfterFailover() {
     script
         .simulation
@@ -59,8 +59,43 @@ class ClusterCheckTest {
 
     script.cluster.getActiveMaster().getProcess().kill();
 
-    // The region is still unserved, but the next master starts its 30 s again.
+    assertThat(listViolations())
+        .singleElement()
+        .asString()
+        .contains("has had no serving owner since this master became active");
+  }
+
+  @Test
+  void waitsForRegionsToServeAfterRestart() {
+    script.put("row", "value");
+    NetworkRule lostOpenings =
+        script
+            .simulation
+            .getNetwork()
+            .dropMessages(NetworkRule.matchRequests(ClusterMethods.OPEN_REGIONS));
+    script.cluster.getNodes().forEach(node -> node.getProcess().kill());
+    script.cluster.getNodes().forEach(Node::start);
+    script.simulation.schedule(Duration.ofSeconds(10), lostOpenings::remove);
+
     assertThat(listViolations()).isEmpty();
+    assertThat(script.listRegions()).allMatch(RegionInfo::isOnline);
+  }
+
+  @Test
+  void warnsOfFilesThatStayUnderReplicated() {
+    script.put("row", "value");
+    script.await(script.admin.flushTable(TABLE));
+    List<Node> fileServers = script.cluster.getNodes(Node.Role.FILE_SERVER);
+    for (Node node : fileServers.subList(2, fileServers.size())) {
+      node.getProcess().kill();
+      script.simulation.runFor(Duration.ofMinutes(2));
+    }
+    assertThat(listWarnings()).noneMatch(warning -> warning.contains("under-replicated"));
+
+    script.simulation.runFor(Duration.ofMinutes(15));
+
+    assertThat(listWarnings())
+        .anyMatch(warning -> warning.contains("under-replicated for over 15"));
   }
 
   @Test
@@ -102,36 +137,62 @@ class ClusterCheckTest {
 
   @Test
   void reportsFileWithoutIntactReplica() {
-    script.put("row", "value");
-    script.await(script.admin.flushTable(TABLE));
-    var fileService =
-        new FileServiceClient(script.cluster.startClientProcess("operator").getContext());
-    long fileId =
-        script.await(fileService.listFiles()).stream()
-            .filter(
-                file ->
-                    file.kind() == FileService.FileKind.STORE_FILE
-                        && file.creatorId() < MAX_REGION_SERVER_ID)
-            .findFirst()
-            .orElseThrow()
-            .fileId();
-    for (Node node : script.cluster.getNodes(Node.Role.FILE_SERVER)) {
-      node.getProcess().kill();
-      node.getDisk().listFiles().stream()
-          .filter(name -> name.startsWith(fileId + "-"))
-          .forEach(node.getDisk()::deleteFile);
-      node.start();
-    }
-    script.simulation.runFor(Duration.ofSeconds(5));
+    List<Long> fileIds = flushRow();
+
+    deleteReplicas(fileIds);
 
     assertThat(listViolations())
         .singleElement()
         .asString()
-        .contains("fileId=" + fileId + ", which has no intact replica", "file-server-");
+        .contains("fileId=" + fileIds.getFirst() + ", which has no intact replica", "file-server-");
+  }
+
+  @Test
+  void reportsChangeFileWithoutIntactReplica() {
+    script.await(
+        script.admin.alterTable(
+            TABLE, List.of(new TableChange.SetChangeRetention(Duration.ofDays(1)))));
+    List<Long> fileIds = flushRow();
+    assertThat(fileIds).as("a store file and a change file").hasSize(2);
+
+    deleteReplicas(fileIds);
+
+    String violations = listViolations().toString();
+    fileIds.forEach(id -> assertThat(violations).contains(id + ", which has no intact replica"));
+  }
+
+  /** Returns the ids of the files that the flush has written. */
+  private List<Long> flushRow() {
+    script.put("row", "value");
+    script.await(script.admin.flushTable(TABLE));
+    var fileService =
+        new FileServiceClient(script.cluster.startClientProcess("operator").getContext());
+    return script.await(fileService.listFiles()).stream()
+        .filter(
+            file ->
+                file.kind() == FileService.FileKind.STORE_FILE
+                    && file.creatorId() < MAX_REGION_SERVER_ID)
+        .map(FileService.FileSummary::fileId)
+        .toList();
+  }
+
+  private void deleteReplicas(List<Long> fileIds) {
+    for (Node node : script.cluster.getNodes(Node.Role.FILE_SERVER)) {
+      node.getProcess().kill();
+      node.getDisk().listFiles().stream()
+          .filter(name -> fileIds.stream().anyMatch(fileId -> name.startsWith(fileId + "-")))
+          .forEach(node.getDisk()::deleteFile);
+      node.start();
+    }
+    script.simulation.runFor(Duration.ofSeconds(5));
   }
 
   private CoordinationStore startCoordinationClient() {
     return script.cluster.startClientProcess("operator").getContext().coordinationStore();
+  }
+
+  private List<String> listWarnings() {
+    return script.await(script.admin.checkCluster()).warnings();
   }
 
   private List<String> listViolations() {

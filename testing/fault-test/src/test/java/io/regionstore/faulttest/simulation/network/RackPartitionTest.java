@@ -1,7 +1,6 @@
 package io.regionstore.faulttest.simulation.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
@@ -262,7 +261,6 @@ class RackPartitionTest {
 
   /** See journal/decisions/relayed-file-calls.md. */
   @Test
-  @Tag("expected-failure")
   void movesFlushedRegionToRackOfItsFilesWithoutRelay() {
     ScriptedCluster script = startCluster();
     script.dropRelayedCalls();
@@ -270,15 +268,41 @@ class RackPartitionTest {
 
     separateOwnerFromFlushedFile(script);
 
-    Node owner = script.findOwner("a");
-    assertThatThrownBy(() -> assertThat(owner).isNotEqualTo(firstOwner))
-        .isInstanceOf(AssertionError.class);
-    script.moveRegion("a", script.cluster.getNodes(Node.Role.REGION_SERVER).getLast());
+    assertThat(script.findOwner("a")).isNotEqualTo(firstOwner);
     assertThat(script.get("a")).contains("value");
+    assertThat(script.await(script.admin.checkCluster()).violations()).isEmpty();
+  }
+
+  /** The flush of a move would write the new row to file servers that no target reaches. */
+  @Test
+  @Tag("expected-failure")
+  void movesRegionWithRowsInBothRacksWithoutRelay() {
+    ScriptedCluster script = startCluster();
+    script.dropRelayedCalls();
+    Node firstOwner = script.findOwner("a");
+    script.await(script.admin.flushTable(ScriptedCluster.TABLE));
+
+    separateOwnerFromOldFileServers(script);
+    script.put("b", "value");
+    script.simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(script.findOwner("a")).isEqualTo(firstOwner);
+    assertThat(script.await(script.admin.checkCluster()).violations())
+        .singleElement()
+        .asString()
+        .contains("has no intact replica within the reach of its owner " + firstOwner.getName());
+    script.simulation.getNetwork().healAll();
+    script.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(script.await(script.admin.checkCluster()).violations()).isEmpty();
   }
 
   private static void separateOwnerFromFlushedFile(ScriptedCluster script) {
     script.await(script.admin.flushTable(ScriptedCluster.TABLE));
+    separateOwnerFromOldFileServers(script);
+    script.simulation.runFor(Duration.ofSeconds(90));
+  }
+
+  private static void separateOwnerFromOldFileServers(ScriptedCluster script) {
     List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
     List<Node> oldFileServers = addFileServers(script);
     List<Node> newFileServers =
@@ -293,7 +317,6 @@ class RackPartitionTest {
       script.partitionNode(servers.getFirst(), List.of(fileServer));
       script.simulation.runFor(Duration.ofSeconds(5));
     }
-    script.simulation.runFor(Duration.ofSeconds(90));
   }
 
   /** Each owner reads the files that the earlier ones have flushed. */
