@@ -240,6 +240,13 @@ final class SegmentFollower {
     }
     Optional<SchemaBarrier> barrier = SchemaBarrier.findInPage(page, schema);
     ChangeStreamPage applied = barrier.map(SchemaBarrier::prefix).orElse(page);
+    if (SkippedFamilies.isSchemaOutdated(page.schema().getMessage(), schema)) {
+      return completedFuture(false);
+    }
+    if (SkippedFamilies.hasCellOfSkippedFamily(applied.result(), schema)) {
+      restartCopy(segment.getCopyGeneration());
+      return completedFuture(true);
+    }
     ChangeResult result = applied.result();
     // After a promotion, assigned timestamps must exceed those that the source has assigned.
     host.timestamps()

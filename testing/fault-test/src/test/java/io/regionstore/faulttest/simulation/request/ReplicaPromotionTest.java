@@ -20,6 +20,7 @@ import io.regionstore.simulation.NetworkRule;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -154,6 +155,32 @@ class ReplicaPromotionTest extends ReplicationScenario {
     compactAndPromoteReplica();
 
     assertThat(target.get("a")).contains("old");
+  }
+
+  /** The large rows put the move into the family and the move out of it in different pages. */
+  @Test
+  void keepsCellsThatMovedThroughFamilyWhichWasAddedAndDroppedInPartition() {
+    source.put("a", "old");
+    createReplica();
+    assertEqualTables();
+    NetworkRule partition = source.cluster.partitionFrom(target.cluster);
+    alterSource(new TableChange.AddFamily("temporary", Retention.KEEP_ALL));
+    source.await(
+        source.table.mutate(
+            RowMutation.create("a").deleteFamily(FAMILY).setCell("temporary", "q", "old")));
+    putLargeRows(/* rowCount= */ 12, /* valueBytes= */ 1 << 20);
+    source.put("a", "converted");
+    alterSource(new TableChange.DropFamily("temporary"));
+    limitLinkBandwidth(/* bytesPerSecond= */ 1 << 20);
+    partition.remove();
+    while (target.get("key-100").isEmpty()) {
+      simulation.runFor(Duration.ofMillis(100));
+    }
+    source.cluster.partitionFrom(target.cluster);
+
+    target.await(promoteTable(targetEndpoint));
+
+    assertThat(target.get("a")).isIn(Optional.of("old"), Optional.of("converted"));
   }
 
   @Test
