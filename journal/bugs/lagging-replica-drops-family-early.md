@@ -14,7 +14,7 @@ and at the first write to a family whose name is still in use. See the [decision
 
 **What remains.** A row that is ahead shows the dropped family beside later writes, until the slowest row arrives. Servers adopt a rule at slightly different moments, so in a region that has merged since,
 a write of that moment can follow the stop. It is still applied correctly, and such a segment is incomplete until it reaches a head. Searching the rest of the stop's page for that write failed its test, because a page can end at any row.
-A source of 0.4.0 does not report its merges, and the second replica of a chain does not learn of the first table's.
+A source of 0.4.0 and the second replica of a chain [were fixed later](second-replica-is-promoted-between-retention-versions.md).
 The mutant of the compaction's guard survived the fix, so it now has a test of this case.
 
 **Cost.** After a change of a rule, one unreachable region of the source stops the others. While a region server of the target runs 0.4.0, such a change, or a drop, waits for its upgrade. The added delay was not measured.

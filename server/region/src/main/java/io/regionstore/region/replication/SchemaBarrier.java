@@ -19,7 +19,7 @@ import java.util.Optional;
  * @param requirement what the rest of the page needs
  * @param skipsEarlierWrites whether the range may still lack writes that preceded the change of the
  *     schema, so that its rows are incomplete under the new one. They follow in a copy or, in a
- *     region that has merged, from a server that adopted the change later
+ *     region that has merged, or its replica, from a server that adopted the change later
  */
 record SchemaBarrier(
     ChangeStreamPage prefix, SchemaProgress requirement, boolean skipsEarlierWrites) {
@@ -43,7 +43,7 @@ record SchemaBarrier(
             .getCursorBuilder()
             .setNextChangeKey(ChangeKeys.createKey(changes.getPosition(), changes.copyKey()));
         boolean mayInterleave =
-            page.result().getHasMerged()
+            (!page.result().hasMayInterleave() || page.result().getMayInterleave())
                 && requirement.getRetentionVersion() > replicaSchema.getRetiredRulesCount();
         boolean isCopyOfSource =
             sourceSchema.hasReplicaSource()

@@ -207,7 +207,9 @@ public final class ChangeReadHandler {
               .setRegionId(region.getId())
               .setHeadPosition(watermark)
               .setIsHeadComplete(isHeadVisible)
-              .setHasMerged(region.getRecord().getMergeParentIdsCount() > 0)
+              .setMayInterleave(
+                  region.getRecord().getMergeParentIdsCount() > 0
+                      || region.getRecord().getReplicaSegmentsCount() > 0)
               .getCursorBuilder()
               .mergeFrom(cursor)
               .setEndKey(range.end());

@@ -36,11 +36,15 @@ abstract class ReplicationScenario {
 
   /** Drops the messages from the source's owner of {@code key} to the target cluster. */
   NetworkRule dropMessagesFromOwner(String key) {
-    String ownerHost = source.findOwner(key).getAddress().host();
+    return dropMessagesFromOwner(source, key);
+  }
+
+  NetworkRule dropMessagesFromOwner(ScriptedCluster sender, String key) {
+    String ownerHost = sender.findOwner(key).getAddress().host();
     return simulation
         .getNetwork()
         .dropMessages(
-            source
+            sender
                 .cluster
                 .matchMessagesWith(target.cluster)
                 .and(message -> message.source().host().equals(ownerHost)));

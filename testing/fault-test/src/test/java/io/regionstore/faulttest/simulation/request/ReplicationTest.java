@@ -15,6 +15,7 @@ import io.regionstore.client.TableChange;
 import io.regionstore.client.UndoMode;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
+import io.regionstore.faulttest.simulation.SimulatedCluster;
 import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.ReplicaTarget;
 import io.regionstore.protocol.ReplicationMethods;
@@ -25,6 +26,7 @@ import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -127,18 +129,46 @@ class ReplicationTest extends ReplicationScenario {
     assertThat(target.readVersions("a")).containsExactly("kept");
   }
 
-  /** One server of the source adopts the limit late, and its region then merges with another. */
   @Test
   void losesNoVersionWhenCompactedBetweenInterleavedRetentionVersions() {
+    writeTwoVersions();
+    createReplica();
+    assertEqualTables();
+    NetworkRule partition = source.cluster.partitionFrom(target.cluster);
+    interleaveRetentionVersions();
+
+    assertRefusalBetweenVersions(partition, source);
+  }
+
+  @Test
+  void refusesPromotionOfSecondReplicaBetweenInterleavedRetentionVersions() {
+    writeTwoVersions();
+    var middle =
+        new ScriptedCluster(new SimulatedCluster(simulation, "intermediate-", Map.of(), 3));
+    ReplicationEndpoint middleEndpoint = middle.cluster.createEndpoint("operator", TABLE);
+    source.await(sourceEndpoint.createReplica(middleEndpoint, 1));
+    source.await(middleEndpoint.createReplica(targetEndpoint, 2));
+    simulation.runFor(Duration.ofSeconds(10));
+    NetworkRule partition = middle.cluster.partitionFrom(target.cluster);
+    NetworkRule firstPartition = source.cluster.partitionFrom(middle.cluster);
+    interleaveRetentionVersions();
+    firstPartition.remove();
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertRefusalBetweenVersions(partition, middle);
+  }
+
+  private void writeTwoVersions() {
     alterSource(new TableChange.SetRetention(FAMILY, Retention.KEEP_ALL));
     source.await(
         source.table.mutate(
             RowMutation.create("z")
                 .setCell(FAMILY, "q", 1, "kept")
                 .setCell(FAMILY, "q", 2, "deleted")));
-    createReplica();
-    assertEqualTables();
-    NetworkRule partition = source.cluster.partitionFrom(target.cluster);
+  }
+
+  /** One server of the source adopts the limit late, and its region then merges with another. */
+  private void interleaveRetentionVersions() {
     source.splitAt("m");
     Node lateServer = source.findOtherServer(source.findOwner("a"));
     source.moveRegion("z", lateServer);
@@ -164,12 +194,14 @@ class ReplicationTest extends ReplicationScenario {
     source.await(alteration);
     source.await(
         source.admin.mergeRegions(source.findRegion("a").id(), source.findRegion("z").id()));
+  }
 
+  private void assertRefusalBetweenVersions(NetworkRule partition, ScriptedCluster directSource) {
     partition.remove();
     while (target.get("before-limit").isEmpty()) {
       simulation.runFor(Duration.ofMillis(10));
     }
-    NetworkRule dataPartition = dropMessagesFromOwner("a");
+    NetworkRule dataPartition = dropMessagesFromOwner(directSource, "a");
     simulation.runFor(Duration.ofSeconds(15));
     assertThat(target.getSchema().getRetiredRulesCount()).isEqualTo(2);
     target.assertRejected(promoteTable(targetEndpoint), "may lack rows");
