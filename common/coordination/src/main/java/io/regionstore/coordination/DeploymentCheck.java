@@ -35,6 +35,14 @@ public record DeploymentCheck(
     return StoredMessages.parse(DeploymentRecord.parser(), stored.value(), PATH);
   }
 
+  /** Completes with 0 if {@code store} has no id. */
+  public static CompletableFuture<Long> readDeploymentId(CoordinationStore store) {
+    return store
+        .read(PATH)
+        .thenApply(
+            stored -> stored.map(record -> parseRecord(record).getDeploymentId()).orElse(0L));
+  }
+
   /**
    * Updates the record and returns its id. Fails with {@code UNAVAILABLE} if another is expected.
    */

@@ -5,6 +5,7 @@ import static io.regionstore.runtime.StoreException.checkArgument;
 import io.regionstore.backup.BackupJob;
 import io.regionstore.backup.S3Location;
 import io.regionstore.backup.StorageProvider;
+import io.regionstore.coordination.DeploymentCheck;
 import io.regionstore.master.store.BackupJobIndex;
 import io.regionstore.master.store.BackupJobRecord;
 import io.regionstore.master.store.MetadataEdit;
@@ -35,6 +36,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,6 +66,7 @@ public final class BackupJobManager {
   private final Map<Long, BackupJobRun> runsByJobId = new LinkedHashMap<>();
 
   private StorageProvider storageProvider = StorageProvider.NONE;
+  private @Nullable CompletableFuture<Long> cachedDeploymentId;
 
   public BackupJobManager(
       MetadataStore store, LongSupplier timeMicrosSupplier, BackupJobRun.Services services) {
@@ -87,8 +90,13 @@ public final class BackupJobManager {
   }
 
   public CompletableFuture<BackupJobStatus> startJob(BackupJobSpec spec) {
-    return store
-        .transact(edit -> jobs.findJob(spec.getJobId()).orElseGet(() -> addJob(spec, edit)))
+    return getDeploymentId()
+        .thenCompose(
+            deploymentId ->
+                store.transact(
+                    edit ->
+                        jobs.findJob(spec.getJobId())
+                            .orElseGet(() -> addJob(spec, deploymentId, edit))))
         .thenApply(
             job -> {
               startRuns();
@@ -139,7 +147,15 @@ public final class BackupJobManager {
         jobs.streamRunningSpecs().toList().size());
   }
 
-  private BackupJobRecord addJob(BackupJobSpec spec, MetadataEdit edit) {
+  private CompletableFuture<Long> getDeploymentId() {
+    if (cachedDeploymentId == null || cachedDeploymentId.isCompletedExceptionally()) {
+      cachedDeploymentId =
+          term.retry(() -> DeploymentCheck.readDeploymentId(term.getContext().coordinationStore()));
+    }
+    return cachedDeploymentId;
+  }
+
+  private BackupJobRecord addJob(BackupJobSpec spec, long deploymentId, MetadataEdit edit) {
     term.getContext().features().checkEnabled(Feature.BACKUP_JOBS);
     BackupJob.checkSpec(spec);
     var _ = storageProvider.openDestination(term.getContext().settings(), spec.getLocation());
@@ -161,9 +177,12 @@ public final class BackupJobManager {
     }
     BackupJobRecord job =
         createRecord(
-            BackupJobStatus.newBuilder()
-                .setSpec(spec)
-                .setStartTimeMicros(timeMicrosSupplier.getAsLong()));
+                BackupJobStatus.newBuilder()
+                    .setSpec(spec)
+                    .setStartTimeMicros(timeMicrosSupplier.getAsLong()))
+            .toBuilder()
+            .setDeploymentId(deploymentId)
+            .build();
     edit.putRow(MetadataRows.of(job));
     return job;
   }
@@ -228,7 +247,8 @@ public final class BackupJobManager {
             // No job acts before its row is durable.
             store
                 .awaitDurable()
-                .thenCompose(_ -> run.runToEnd())
+                .thenCompose(_ -> getDeploymentId())
+                .thenCompose(run::runToEnd)
                 .thenCompose(outcome -> store.update(edit -> finishRun(jobId, outcome, edit))),
             "running a backup job");
       }

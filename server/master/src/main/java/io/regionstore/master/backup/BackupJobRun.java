@@ -114,7 +114,17 @@ public final class BackupJobRun implements JobState {
   }
 
   /** Returns the final state, with the result or the failure. */
-  CompletableFuture<BackupJobStatus> runToEnd() {
+  CompletableFuture<BackupJobStatus> runToEnd(long deploymentId) {
+    long originalId = jobs.findJob(jobId).map(BackupJobRecord::getDeploymentId).orElse(0L);
+    if (originalId != 0 && originalId != deploymentId) {
+      // The original may still run it, with the same lock and the same backup number.
+      return CompletableFuture.completedFuture(
+          describeFailure(
+              new StoreException(
+                  ErrorCode.UNAVAILABLE,
+                  "the job belongs to deploymentId=%016x, of which this cluster is a copy: if the cluster has moved here, repeat the command"
+                      .formatted(originalId))));
+    }
     List<BackupJobCheckpoint> checkpoints = List.copyOf(jobs.getCheckpoints(jobId));
     return memory
         .acquire(this::isCancelled)

@@ -92,13 +92,10 @@ public final class ReplicationMonitor {
 
   public void start(SourceClients clients) {
     term.runInBackground(
-        term.retry(() -> term.getContext().coordinationStore().read(DeploymentCheck.PATH))
+        term.retry(() -> DeploymentCheck.readDeploymentId(term.getContext().coordinationStore()))
             .thenAccept(
-                stored -> {
-                  clusterId =
-                      stored
-                          .map(record -> DeploymentCheck.parseRecord(record).getDeploymentId())
-                          .orElse(0L);
+                deploymentId -> {
+                  clusterId = deploymentId;
                   term.repeatTask(
                       POLL_INTERVAL, "polling the replicas", () -> pollReplicas(clients));
                 }),
