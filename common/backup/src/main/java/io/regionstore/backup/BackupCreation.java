@@ -53,6 +53,7 @@ final class BackupCreation extends BackupJob {
   private Set<StoreFileId> protectedFileIds = Set.of();
   private int number;
   private boolean isCommitted;
+  private boolean hasUnfinishedPruning;
   private int regionCount;
   private int nextRegionIndex;
   private long sizeBytes;
@@ -79,6 +80,7 @@ final class BackupCreation extends BackupJob {
 
   /** Also finds out whether an earlier attempt has committed. Blocks. */
   private void chooseNumber(OptionalInt reservedNumber) throws IOException {
+    hasUnfinishedPruning = !listDeletionMarkers().isEmpty();
     var manifests = ManifestSummary.listManifests(storage);
     number = reservedNumber.orElse(manifests.isEmpty() ? 1 : manifests.lastKey() + 1);
     if (manifests.isEmpty()) {
@@ -216,12 +218,13 @@ final class BackupCreation extends BackupJob {
   }
 
   /**
-   * In an object store, a pruning that has lost its lock may still delete any copy that has no
-   * checksum record and belongs to no manifest.
+   * In an object store, a pruning that has lost its lock may still delete any copy that belongs to
+   * no manifest. It has deleted that copy's checksum record first, but the write of one can arrive
+   * late.
    */
   private boolean isReusable(StoredCopy copy, SourceFile source) {
     return copy.checksum().isPresent()
-        && (copy.recordKey() != null
+        && ((copy.recordKey() != null && !hasUnfinishedPruning)
             || copy.object().entityTag().isEmpty()
             || protectedFileIds.contains(getId(source.file())));
   }

@@ -14,6 +14,7 @@ import io.regionstore.runtime.PeriodicTasks;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -204,6 +205,14 @@ public abstract class BackupJob implements TaskObserver {
                   : " has no manifest, so it holds no complete backup"));
     }
     return List.copyOf(manifests.values());
+  }
+
+  /** Returns the keys of the markers that unfinished prunings have left. Blocks. */
+  final List<String> listDeletionMarkers() throws IOException {
+    var keys = new ArrayList<String>();
+    storage.listObjects(BackupKeys.DELETION_MARKER_PREFIX, object -> keys.add(object.key()));
+    keys.removeIf(key -> !BackupKeys.isDeletionMarkerKey(key));
+    return keys;
   }
 
   /** Blocks. */

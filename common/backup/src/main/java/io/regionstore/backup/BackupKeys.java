@@ -18,6 +18,7 @@ import java.util.regex.Pattern;
  * files/.../NAME.store.CRC32C-ETAG_HASH.sum     empty: the checksum record of that copy
  * lock
  * reader-JOB_ID                                 the lock of a restore or a verification
+ * deletion-RANDOM_ID                            empty: deletions of a pruning may be in transit
  * </pre>
  *
  * <p>The TAG is the copy's CRC32C, in 8 digits, if the storage can rename. Otherwise it is a random
@@ -29,6 +30,7 @@ final class BackupKeys {
   static final String MANIFEST_PREFIX = "manifest-";
   static final String FILE_PREFIX = "files/";
   static final String READER_PREFIX = "reader-";
+  static final String DELETION_MARKER_PREFIX = "deletion-";
 
   private static final Pattern MANIFEST_KEY = Pattern.compile("manifest-([0-9]{6,9})");
   private static final Pattern FILE_KEY =
@@ -61,6 +63,14 @@ final class BackupKeys {
 
   static boolean isReaderKey(String key) {
     return key.matches(READER_PREFIX + "[0-9a-f]{16}");
+  }
+
+  static String formatDeletionMarkerKey(long markerId) {
+    return DELETION_MARKER_PREFIX + HEX.toHexDigits(markerId);
+  }
+
+  static boolean isDeletionMarkerKey(String key) {
+    return key.matches(DELETION_MARKER_PREFIX + "[0-9a-f]{16}");
   }
 
   static String formatClusterPrefix(long clusterId) {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -18,10 +19,12 @@ import java.util.function.Consumer;
  *
  * <p>It deletes manifests, then checksum records, then copies. So each manifest that an
  * interruption leaves is complete. And a backup that takes the lock from a paused attempt reuses no
- * copy which that attempt may still delete, because such a copy has lost its checksum record.
+ * copy which that attempt may still delete, because a deletion marker precedes the first deletion
+ * of a copy, and remains until some pruning has deleted all unused copies.
  */
 final class BackupPruning extends BackupVerification {
   private String newestManifestKey = "";
+  private final List<String> markerKeys = new ArrayList<>();
 
   BackupPruning(JobContext context, BackupJobSpec spec) {
     super(context, spec);
@@ -45,12 +48,12 @@ final class BackupPruning extends BackupVerification {
     int removedCount = Math.max(0, manifests.size() - spec.getKeepCount());
     return loadManifests(manifests.subList(removedCount, manifests.size()))
         .thenCompose(unused -> verifyNewestBackup(/* isReadRequired= */ removedCount > 0))
-        .thenCompose(
-            unused -> io.runTask(() -> ReaderLock.checkNoReaders(storage, spec.getJobId())))
+        .thenCompose(unused -> io.runTask(() -> markerKeys.addAll(listDeletionMarkers())))
         .thenCompose(unused -> planRemoval(removedCount))
         .thenCompose(unused -> deleteUnderLock(manifests.subList(0, removedCount), lock))
         .thenCompose(unused -> deleteUnusedObjects(/* isChecksumRecord= */ true, lock))
-        .thenCompose(unused -> deleteUnusedObjects(/* isChecksumRecord= */ false, lock));
+        .thenCompose(unused -> deleteUnusedObjects(/* isChecksumRecord= */ false, lock))
+        .thenCompose(unused -> deleteObjects(markerKeys));
   }
 
   /** Only a read of every file proves that a backup which restores remains. */
@@ -65,13 +68,20 @@ final class BackupPruning extends BackupVerification {
         .thenCompose(files -> verifyFiles(files, isReadRequired));
   }
 
-  /** Counts before the first deletion, because a later attempt lists only the remainder. */
+  /**
+   * Counts before the first deletion, because a later attempt lists only the remainder. The check
+   * for readers follows that listing, which can be long.
+   */
   private CompletableFuture<Void> planRemoval(int backupCount) {
     return state
         .findPlannedResult()
         .map(CompletableFuture::completedFuture)
         .orElseGet(
             () -> io.runQuery(() -> countUnusedCopies().setRemovedBackupCount(backupCount).build()))
+        .thenCompose(
+            plan ->
+                io.runTask(() -> ReaderLock.checkNoReaders(storage, spec.getJobId()))
+                    .thenApply(unused -> plan))
         .thenCompose(
             plan -> {
               result.mergeFrom(plan);
@@ -93,13 +103,24 @@ final class BackupPruning extends BackupVerification {
         .thenCompose(
             objects -> {
               boolean isComplete = objects.size() < context.maxFileCount();
-              return deleteUnderLock(objects, lock)
+              // A directory has no entity tags, and no deletions in transit.
+              boolean needsMarker =
+                  !isChecksumRecord && !objects.isEmpty() && !objects.get(0).entityTag().isEmpty();
+              return (needsMarker ? writeDeletionMarker() : Futures.completedVoid())
+                  .thenCompose(unused -> deleteUnderLock(objects, lock))
                   .thenCompose(
                       unused ->
                           isComplete
                               ? Futures.completedVoid()
                               : deleteUnusedObjects(isChecksumRecord, lock));
             });
+  }
+
+  /** No key is used twice, so a delayed deletion cannot remove a later marker. */
+  private CompletableFuture<Void> writeDeletionMarker() {
+    String key = BackupKeys.formatDeletionMarkerKey(UUID.randomUUID().getLeastSignificantBits());
+    markerKeys.add(key);
+    return io.runTask(() -> FileTransfers.writeEmptyObject(storage, key));
   }
 
   /** Returns up to {@code maxFileCount} objects. */

@@ -60,7 +60,12 @@ public record FileTransfers(
   /** Blocks. */
   static void writeChecksumRecord(
       BackupStorage storage, BackupStorage.StoredObject copy, int checksum) throws IOException {
-    String key = BackupKeys.formatChecksumRecordKey(copy.key(), checksum, copy.entityTag());
+    writeEmptyObject(
+        storage, BackupKeys.formatChecksumRecordKey(copy.key(), checksum, copy.entityTag()));
+  }
+
+  /** Blocks. */
+  static void writeEmptyObject(BackupStorage storage, String key) throws IOException {
     try (BackupStorage.ObjectWriter writer = storage.createObject(key, 0)) {
       writer.commitObject(key);
     }

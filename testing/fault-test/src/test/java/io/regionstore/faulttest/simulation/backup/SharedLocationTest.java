@@ -5,8 +5,13 @@ import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.regionstore.client.AsyncAdmin;
 import io.regionstore.client.BackupInfo;
 import io.regionstore.client.UndoMode;
+import io.regionstore.coordination.CoordinationStore;
+import io.regionstore.coordination.DeploymentCheck;
+import io.regionstore.coordination.DeploymentRecord;
+import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
 import io.regionstore.faulttest.simulation.SimulatedObjectStore;
 import io.regionstore.runtime.ErrorCode;
@@ -20,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -177,6 +183,89 @@ class SharedLocationTest extends BackupFixture {
     standbyStore.reconnect();
 
     assertThat(restoreNewestBackup(script)).isEqualTo(expectedValues);
+  }
+
+  @Test
+  void deletionInTransitRemovesNoCopyWhoseChecksumRecordArrivedLate() {
+    uploadBackup(standby);
+    objectStore.disconnectAt(request -> request.startsWith("PUT") && request.endsWith(".sum"));
+    var _ = script.admin.createBackup(TABLE, LOCATION, DEFAULT);
+    script.simulation.runUntil(objectStore::isDisconnected, Duration.ofMinutes(1));
+    script.await(
+        script.admin.cancelBackupJob(script.await(script.admin.listBackupJobs()).getLast().id()));
+    script.simulation.runFor(Duration.ofSeconds(10));
+    standbyStore.disconnectAt(request -> request.startsWith("DELETE files"));
+    var _ = standby.admin.pruneBackups(LOCATION, 7, DEFAULT);
+    standby.simulation.runUntil(standbyStore::isDisconnected, Duration.ofMinutes(1));
+    objectStore.reconnect();
+    uploadBackup(script);
+
+    standbyStore.reconnect();
+
+    assertThat(restoreNewestBackup(script)).isEqualTo(expectedValues);
+    script.await(script.admin.pruneBackups(LOCATION, 1, DEFAULT));
+    standby.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(objectStore.listKeys("")).noneMatch(key -> key.startsWith("deletion-"));
+  }
+
+  @Test
+  void copyOfClusterResumesNoJobOfOriginal() {
+    var _ = interruptBackupAt("PUT files");
+    CoordinationStore store =
+        script.cluster.startClientProcess("editor").getContext().coordinationStore();
+    byte[] record = DeploymentRecord.newBuilder().setDeploymentId(2).build().toByteArray();
+    assertThat(script.await(store.compareAndSet(DeploymentCheck.PATH, 0, record))).isTrue();
+    script.cluster.getNodes().forEach(Node::losePower);
+    objectStore.reconnect();
+    var requests = new ArrayList<String>();
+    objectStore.setRequestListener(requests::add);
+
+    script.cluster.healAll();
+    script.simulation.runFor(Duration.ofSeconds(40));
+
+    assertThat(requests).isEmpty();
+    AsyncAdmin admin = script.createClient().getAsyncAdmin();
+    assertThat(script.await(admin.listBackupJobs()))
+        .singleElement()
+        .asString()
+        .contains("is a copy");
+    assertThat(script.await(admin.createBackup(TABLE, LOCATION, DEFAULT)).number()).isEqualTo(1);
+  }
+
+  @Test
+  void readerAcquiresLockAfterFirstAttemptHasFailed() {
+    uploadBackup(script);
+    var lockRequestCount = new AtomicInteger();
+    standbyStore.setRequestListener(
+        request -> {
+          if (request.equals("LOCK") && lockRequestCount.incrementAndGet() == 1) {
+            throw new StoreException(ErrorCode.UNAVAILABLE, "SlowDown");
+          }
+        });
+
+    var _ = standby.admin.restoreBackup(LOCATION, RESTORED, SLOW);
+    standby.simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(lockRequestCount).hasValueGreaterThan(1);
+  }
+
+  /** A lock of the simulated store never waits, so the test checks which locks the job examines. */
+  @Test
+  void pruningExaminesReaderThatStartsDuringWaitForDeadReader() {
+    uploadBackup(script);
+    String deadKey = "reader-0000000000000001";
+    String laterKey = "reader-0000000000000002";
+    objectStore.putObject(deadKey, ByteString.EMPTY);
+    objectStore.setRequestListener(
+        request -> {
+          if (request.equals("DELETE " + deadKey)) {
+            objectStore.putObject(laterKey, ByteString.EMPTY);
+          }
+        });
+
+    script.await(script.admin.pruneBackups(LOCATION, 1, DEFAULT));
+
+    assertThat(objectStore.listKeys("")).doesNotContain(deadKey, laterKey);
   }
 
   @ParameterizedTest
