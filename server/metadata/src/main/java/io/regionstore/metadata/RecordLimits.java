@@ -3,6 +3,7 @@ package io.regionstore.metadata;
 import io.regionstore.protocol.LoadedRange;
 import io.regionstore.protocol.RangeDeleteChange;
 import io.regionstore.protocol.RegionRecord;
+import java.util.List;
 import java.util.Optional;
 
 /** The sizes within which a region's record can be committed, split and written to. */
@@ -39,6 +40,17 @@ public final class RecordLimits {
     return record.getChangeHistory().getRangeDeletesList().stream()
         .mapToLong(RangeDeleteChange::getSerializedSize)
         .sum();
+  }
+
+  /** Describes the limit that a daughter exceeds. Each divided range delete gains the split key. */
+  public static Optional<String> findSplitViolation(List<RegionRecord> daughters) {
+    long rangeDeleteBytes =
+        daughters.stream().mapToLong(RecordLimits::measureRangeDeleteBytes).max().orElse(0);
+    return rangeDeleteBytes > MAX_EXEMPT_BYTES
+        ? Optional.of(
+            "would leave a daughter %d bytes of range deletes in its change stream, and the limit is %d: use a shorter split key, wait for their expiry, or shorten the change retention"
+                .formatted(rangeDeleteBytes, MAX_EXEMPT_BYTES))
+        : Optional.empty();
   }
 
   /** Describes the limit that the merge of two records would exceed, if there is one. */

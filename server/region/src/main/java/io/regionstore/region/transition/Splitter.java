@@ -1,6 +1,7 @@
 package io.regionstore.region.transition;
 
 import com.google.protobuf.ByteString;
+import io.regionstore.metadata.RecordLimits;
 import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.metadata.SplitJournal;
 import io.regionstore.protocol.FileReference;
@@ -20,6 +21,7 @@ import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -196,6 +198,11 @@ public final class Splitter {
   /** Step 6, the commit point. The parent stays offline until the outcome is definite. */
   private CompletableFuture<List<RegionRecord>> commitDaughters(
       Region parent, List<RegionRecord> daughters) {
+    Optional<String> violation = RecordLimits.findSplitViolation(daughters);
+    if (violation.isPresent()) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT, "the split of %s %s".formatted(parent, violation.get()));
+    }
     return commitQueue
         .commit(List.of(parent), daughters)
         .thenApply(

@@ -45,6 +45,24 @@ class ChangeStreamTest {
   private ChangeToken token = getOldestToken();
 
   @Test
+  void rejectsSplitAtLongKeyWithinThousandsOfRetainedRangeDeletes() {
+    script.await(
+        script.admin.alterTable(
+            ScriptedCluster.TABLE,
+            List.of(new TableChange.SetChangeRetention(Duration.ofDays(1)))));
+    for (int index = 0; index < 3_900; index++) {
+      script.await(script.table.deleteRange("a", "z"));
+    }
+
+    assertThatThrownBy(() -> script.splitAt("m".repeat(4096)))
+        .hasMessageContaining("use a shorter split key");
+
+    script.put("b", "served");
+    script.splitAt("m");
+    assertThat(script.get("b")).contains("served");
+  }
+
+  @Test
   void reportsEffectOfEachKindOfWrite() {
     script.put("a", "1");
     script.await(script.table.increment("b", FAMILY, "q", 5));
