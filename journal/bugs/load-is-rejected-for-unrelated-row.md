@@ -8,7 +8,7 @@ An independent model tester loaded a file across two regions. The second stored 
 
 **Cost.** Beside a row near the limit, a load looks up most of its keys while its range is locked. That was not measured.
 
-**Remains.** A row that really is too large with its stored cells stops the load at its region, and other regions keep their parts. The error names the row, and a repetition completes the load once the row is smaller.
+A row that really is too large with its stored cells [was fixed later](oversized-row-leaves-load-half-applied.md).
 A check of all regions in advance would send the file twice, and a write could still invalidate it.
 
 **Test.** `BulkLoadTest.loadsLargeRowBesideAnotherLargeRow`.

@@ -25,3 +25,5 @@ The last two stages are one element of `loaded_ranges`, which 0.4.0 passes throu
 **Remains.** What 0.4.0 had already discarded, or omitted from a snapshot, is unknown. Rejecting every load without a time in such a region would stop the programs that work today.
 
 **Tests.** `LoadedRangesTest`, and three cases of `BulkLoadTest`, with the mutants `discarded-load` and `snapshot-loaded-ranges`. `rejectsDelayedDuplicateWhoseRangeWasDiscarded` now uses long keys, so that its range is still discarded.
+
+**In a rolling upgrade.** By the code, a region server of 0.4.0 discards the summary first, and never reads it. It forgets the loads before its last 64 anyway, so no change of the newer servers can stop it from repeating one. This was not tested.

@@ -10,6 +10,6 @@
 
 **Cost.** One more request per snapshot.
 
-**Remains.** Released clients send no count, and neither do `createTable` and `cloneSnapshot`.
+**Remains.** Released clients send no count, and neither do `createTable` and `cloneSnapshot`. `CallOutcomeTest#retriedCloneFailsAfterMoreDropsThanMasterRetains` shows a clone that returns in the simulation. No fix was tried.
 
 **Test.** `CallOutcomeTest#retriedSnapshotCreationFailsAfterMoreDropsThanMasterRetains`.

@@ -20,26 +20,10 @@ These come from reading the code. None was reproduced.
 
 ### Storage and loads
 
-- A region server of 0.4.0 discards the summary of earlier loads first, so a load from before the end of a rolling upgrade can apply twice.
-- A first `import --bulk --load-id` whose own retry follows an unknown outcome reports those rows as skipped.
-- A change stream that is enabled between two regions of one load file leaves that file half applied.
-- A split gives each spanning range delete the split key as a bound. Thousands of them with a key of 4 KiB can exceed a commit.
-- If the second commit of a merge fails, the merge reports a failure although it has taken effect.
 - An aggregate with 199,000 buckets and a long series prefix exceeds the message limit.
 
 ### Clocks
 
-
-### Backups and replication
-
-- A checksum record that arrives late from an ended job, together with a late deletion of `prune`, can remove a reused copy.
-- A reader's lock that fails once protects nothing for the whole restore. `prune` misses a restore that starts during its wait for a dead reader.
-- A copy of a cluster resumes an unfinished job with the same id, and takes the original's lock for its own.
-- A backup to a directory does not sync the parent of the cluster's file directory.
-- `createTable` and `cloneSnapshot` can repeat after 512 drops within one call.
-- A promotion between interleaved retention versions of a merged region is not refused if the source runs 0.4.0, or at the second replica of a chain.
-- A family that is added and dropped again while a replica is cut off is never adopted. A promotion during the catch-up can then lack the cells that were moved into it.
-- A replica that keeps dropped families beside new ones can exceed 256 families, which the next replica of a chain rejects.
 
 ### Masters and the file service
 
@@ -60,3 +44,6 @@ These come from reading the code. None was reproduced.
 ## Leads that were no bugs
 
 - `check` does verify change files: `ClusterCheckTest.reportsChangeFileWithoutIntactReplica` passes on the unchanged code for them.
+- A backup to a directory does sync the parent of the cluster's file directory. `strace` of a first backup showed an `fsync` of that directory and of each ancestor before the manifest's rename.
+- By the code, the second commit of a merge cannot fail the merge. `updateFirstBatch` ignores a conflict and a lost region, and the commit adds no region and no file reference, so no growth restriction or size limit rejects it. It was not tested.
+- The next replica of a chain accepts over 256 families: `ReplicaPromotionTest#followsReplicaWhoseUndroppedFamiliesExceedLimit` has 257 in its middle table.

@@ -60,9 +60,11 @@ import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -156,13 +158,16 @@ final class DefaultAsyncTable implements AsyncTable {
   public CompletableFuture<Void> load(LoadFile file) {
     return submitOperation(
         file.getContent().getBytes().length,
-        scope -> FileLoad.start(router, file, scope).thenAccept(skippedRanges -> {}));
+        scope ->
+            FileLoad.start(router, file, new HashSet<>(), scope).thenAccept(skippedRanges -> {}));
   }
 
   @Override
-  public CompletableFuture<List<KeyRange>> loadAndListSkipped(LoadFile file) {
+  public CompletableFuture<List<KeyRange>> loadAndListSkipped(
+      LoadFile file, Set<Long> ownOperationTimesNanos) {
     return submitOperation(
-        file.getContent().getBytes().length, scope -> FileLoad.start(router, file, scope));
+        file.getContent().getBytes().length,
+        scope -> FileLoad.start(router, file, ownOperationTimesNanos, scope));
   }
 
   @Override

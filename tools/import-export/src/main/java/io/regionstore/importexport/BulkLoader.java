@@ -33,10 +33,12 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
 
@@ -320,11 +322,12 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
     }
   }
 
-  /** Returns the ranges that an earlier attempt had loaded. */
+  /** Returns the ranges that an earlier import had loaded. */
   private List<KeyRange> loadFile(LoadFile file) {
+    Set<Long> ownOperationTimesNanos = ConcurrentHashMap.newKeySet();
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        List<KeyRange> skippedRanges = table.loadAndListSkipped(file);
+        List<KeyRange> skippedRanges = table.loadAndListSkipped(file, ownOperationTimesNanos);
         loadedFileCount++;
         return skippedRanges;
       } catch (RegionStoreException failure) {

@@ -13,7 +13,9 @@ import io.regionstore.protocol.Rejection;
 import io.regionstore.rpc.Address;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +58,11 @@ abstract class RangeWrite {
     return false;
   }
 
+  /** Called when all operations have succeeded. Returns a range that needs further ones. */
+  Optional<KeyRange> startNextPass() {
+    return Optional.empty();
+  }
+
   final CompletableFuture<Void> writeRange(KeyRange range) {
     if (!range.isEmpty()) {
       pendingRanges.add(range);
@@ -65,6 +72,9 @@ abstract class RangeWrite {
   }
 
   private void startOperations() {
+    if (failure == null && runningCount == 0 && pendingRanges.isEmpty()) {
+      startNextPass().ifPresent(pendingRanges::add);
+    }
     while (failure == null && runningCount < MAX_RUNNING_COUNT && !pendingRanges.isEmpty()) {
       runningCount++;
       router.start(new RegionOperation(takeNextRange()));
@@ -131,12 +141,26 @@ abstract class RangeWrite {
 
     void handleResponse(
         Call<?> call, @Nullable Rejection rejection, ByteString resumeKey, long uptimeMicros) {
+      handleResponse(call, rejection, resumeKey, uptimeMicros, () -> true);
+    }
+
+    /**
+     * {@code successHandler} runs once per operation, and returns whether rows may have changed.
+     */
+    void handleResponse(
+        Call<?> call,
+        @Nullable Rejection rejection,
+        ByteString resumeKey,
+        long uptimeMicros,
+        BooleanSupplier successHandler) {
       router.context.operationIds.observeUptime(uptimeMicros);
       if (rejection != null) {
         router.retryPolicy.handleRejection(call, rejection);
       } else if (call.tryRelease(this)) {
         router.finish(this);
-        appliedSchema = attemptSchema;
+        if (successHandler.getAsBoolean()) {
+          appliedSchema = attemptSchema;
+        }
         if (!resumeKey.isEmpty()) {
           pendingRanges.add(new KeyRange(resumeKey, range.end()));
         }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import io.regionstore.metadata.LoadedRanges;
 import io.regionstore.metadata.RecordTransitions;
+import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.FamilyTimeRange;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
@@ -72,6 +73,12 @@ public final class LoadHandler {
 
   /** The part of a request's file that is due in {@code region}. */
   private record Attempt(LoadRequest request, LoadFileContent file, Region region, KeyRange range) {
+    boolean isCheck() {
+      return request.getMode() == LoadRequest.Mode.CHECK_IF_DIVIDED
+          ? !region.getRange().encloses(file.getRange())
+          : request.getMode() != LoadRequest.Mode.APPLY;
+    }
+
     LoadedRange createLoadedRange() {
       return LoadedRange.newBuilder()
           .setLoadId(file.getLoadId())
@@ -152,8 +159,10 @@ public final class LoadHandler {
     LoadedRange loaded =
         LoadedRanges.findFirstOverlap(region.getRecord(), file.getLoadId(), range).orElse(null);
     if (loaded != null && KeyRange.of(loaded).contains(range.start())) {
+      var repetition = new Attempt(request, file, region, range.intersect(KeyRange.of(loaded)));
       return completedFuture(
-          createSuccess(file, range.intersect(KeyRange.of(loaded))).toBuilder()
+          createSuccess(repetition).toBuilder()
+              .setAppliedOperationTimeNanos(loaded.getOperationTimeNanos())
               .setIsSkipped(loaded.getOperationTimeNanos() != request.getOperationTimeNanos())
               .build());
     }
@@ -179,7 +188,11 @@ public final class LoadHandler {
     TableSchema schema = routes.getSchema();
     return Futures.computeInBackground(
             host.environment(), () -> new FileKeys(new WriteWatch(file), file.hasServerTimestamp()))
-        .thenCompose(keys -> runAttempt(attempt, schema, keys))
+        .thenCompose(
+            keys ->
+                attempt.isCheck()
+                    ? runCheck(attempt, schema, keys)
+                    : runAttempt(attempt, schema, keys))
         .whenComplete((_, _) -> runningLoads.remove(load));
   }
 
@@ -209,6 +222,9 @@ public final class LoadHandler {
                   + " To add the rows in any case, start a new load: omit --load-id, or use a new LoadFileBuilder")
               .formatted(attempt.region, attempt.file.getLoadId(), attempt.range));
     }
+    if (attempt.request.getMode() == LoadRequest.Mode.CHECK) {
+      return null;
+    }
     long timeNanos = attempt.request.getOperationTimeNanos();
     long discardedTimeNanos = record.getDiscardedLoadTimeNanos();
     return timeNanos <= discardedTimeNanos
@@ -225,6 +241,43 @@ public final class LoadHandler {
         && !schema.hasPendingSchemaChange();
   }
 
+  /** Fails if the attempt would with the present rows. A later write can still make it fail. */
+  private CompletableFuture<LoadResponse> runCheck(
+      Attempt attempt, TableSchema schema, FileKeys keys) {
+    return resolveRows(attempt, schema, keys)
+        .thenCompose(
+            rows ->
+                Futures.computeInBackground(
+                    host.environment(), () -> LoadSizeCheck.measureRows(rows)))
+        .thenCompose(
+            extent ->
+                extent.isEmpty()
+                    ? Futures.completedVoid()
+                    : flushAndCheckRows(attempt, keys, extent.get()))
+        .thenCompose(
+            _ -> {
+              Rejection rejection = checkAttempt(attempt);
+              return rejection == null
+                  ? completedFuture(createSuccess(attempt))
+                  : reject(rejection);
+            });
+  }
+
+  private CompletableFuture<Void> flushAndCheckRows(
+      Attempt attempt, FileKeys keys, LoadSizeCheck.RowExtent extent) {
+    return flusher
+        .flushRowsIn(attempt.region, extent.range())
+        .thenCompose(
+            _ ->
+                sizeCheck.checkRows(
+                    attempt.region,
+                    attempt.file,
+                    extent,
+                    LoadSizeCheck.Result.NO_ROW_READ,
+                    keys.watch))
+        .thenAccept(_ -> {});
+  }
+
   /** The watch precedes the timestamp, so it sees every write with a later one. */
   private CompletableFuture<LoadResponse> runAttempt(
       Attempt attempt, TableSchema schema, FileKeys keys) {
@@ -233,13 +286,13 @@ public final class LoadHandler {
         .thenCompose(
             files ->
                 files.isEmpty()
-                    ? completedFuture(createSuccess(attempt.file, attempt.range))
+                    ? completedFuture(createSuccess(attempt))
                     : abandonUnlessAdded(files, () -> addFiles(attempt, schema, keys, files)))
         .whenComplete((_, _) -> attempt.region.getRangeLocks().removeWatch(keys.watch));
   }
 
-  private CompletableFuture<List<FileReference>> writeFiles(
-      Attempt attempt, TableSchema schema, FileKeys keys, Throttle fileThrottle) {
+  private CompletableFuture<ByteWriter> resolveRows(
+      Attempt attempt, TableSchema schema, FileKeys keys) {
     var resolver =
         new LoadResolver(
             attempt.file,
@@ -251,7 +304,12 @@ public final class LoadHandler {
                 : PackedMutations.SERVER_TIMESTAMP,
             host.settings().get(StorageSettings.MAX_ROW_SIZE));
     return Futures.computeInBackground(
-            host.environment(), () -> resolver.resolveRows(attempt.range))
+        host.environment(), () -> resolver.resolveRows(attempt.range));
+  }
+
+  private CompletableFuture<List<FileReference>> writeFiles(
+      Attempt attempt, TableSchema schema, FileKeys keys, Throttle fileThrottle) {
+    return resolveRows(attempt, schema, keys)
         .thenCompose(
             rows ->
                 host.engine()
@@ -283,7 +341,7 @@ public final class LoadHandler {
   private CompletableFuture<LoadResponse> addFiles(
       Attempt attempt, TableSchema schema, FileKeys keys, List<FileReference> files) {
     Region region = attempt.region;
-    var rowRange = new KeyRange(files.getFirst().getLowerBound(), files.getLast().getUpperBound());
+    KeyRange rowRange = LoadSizeCheck.measureFiles(files).range();
     Function<LoadSizeCheck.Result, CompletableFuture<LoadResponse>> lockedSteps =
         unlockedCheck -> {
           Rejection rejection = checkAttempt(attempt);
@@ -319,8 +377,7 @@ public final class LoadHandler {
                 sizeCheck.checkRows(
                     region,
                     attempt.file,
-                    files,
-                    rowRange,
+                    LoadSizeCheck.measureFiles(files),
                     LoadSizeCheck.Result.NO_ROW_READ,
                     keys.watch))
         .thenCompose(
@@ -345,7 +402,11 @@ public final class LoadHandler {
         .thenCompose(
             _ ->
                 sizeCheck.checkRows(
-                    attempt.region, attempt.file, files, rowRange, unlockedCheck, keys.watch))
+                    attempt.region,
+                    attempt.file,
+                    LoadSizeCheck.measureFiles(files),
+                    unlockedCheck,
+                    keys.watch))
         .thenCompose(
             _ -> commitQueue.runExclusively(() -> commitOnce(attempt, keys, files, rowRange)));
   }
@@ -378,7 +439,7 @@ public final class LoadHandler {
                       throw new StoreException(
                           ErrorCode.OUTCOME_UNKNOWN, "the schema changed during a load");
                     }
-                    yield createSuccess(attempt.file, attempt.range);
+                    yield createSuccess(attempt);
                   }
                   case CommitQueue.Superseded _ ->
                       createResponse().setRejection(Rejections.OFFLINE).build();
@@ -400,9 +461,13 @@ public final class LoadHandler {
     }
   }
 
-  private LoadResponse createSuccess(LoadFileContent file, KeyRange loaded) {
-    boolean isComplete = loaded.end().equals(file.getRange().end());
-    return createResponse().setResumeKey(isComplete ? ByteString.EMPTY : loaded.end()).build();
+  private LoadResponse createSuccess(Attempt attempt) {
+    ByteString endKey = attempt.range.end();
+    boolean isComplete = endKey.equals(attempt.file.getRange().end());
+    return createResponse()
+        .setResumeKey(isComplete ? ByteString.EMPTY : endKey)
+        .setIsCheck(attempt.isCheck())
+        .build();
   }
 
   private CompletableFuture<LoadResponse> reject(Rejection rejection) {

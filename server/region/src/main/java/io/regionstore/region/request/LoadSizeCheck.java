@@ -2,6 +2,7 @@ package io.regionstore.region.request;
 
 import io.regionstore.protocol.ByteReader;
 import io.regionstore.protocol.ByteText;
+import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.LoadFileContent;
@@ -13,10 +14,12 @@ import io.regionstore.region.core.WriteWatch;
 import io.regionstore.runtime.Futures;
 import io.regionstore.storage.ReadContext;
 import io.regionstore.storage.StorageSettings;
+import io.regionstore.storage.row.Slice;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -35,6 +38,9 @@ final class LoadSizeCheck {
     static final Result NO_ROW_READ = new Result(Long.MAX_VALUE);
   }
 
+  /** The bounds on the keys of a region's loaded rows, and the stored size of the largest. */
+  record RowExtent(KeyRange range, long maxRowBytes) {}
+
   private final HostContext host;
   private final RequestRunner runner;
 
@@ -43,20 +49,44 @@ final class LoadSizeCheck {
     this.runner = runner;
   }
 
+  /** {@code files} are in key order, and are not empty. */
+  static RowExtent measureFiles(List<FileReference> files) {
+    return new RowExtent(
+        new KeyRange(files.getFirst().getLowerBound(), files.getLast().getUpperBound()),
+        files.stream().mapToLong(FileReference::getMaxRowBytes).max().orElseThrow());
+  }
+
+  /** Measures a result of {@link LoadResolver#resolveRows}, unless it has no row. */
+  static Optional<RowExtent> measureRows(ByteWriter resolvedRows) {
+    var rows = new ByteReader();
+    rows.reset(resolvedRows.getArray(), 0, resolvedRows.getLength());
+    var key = new Slice();
+    var delta = new Slice();
+    byte[] firstKey = null;
+    long maxRowBytes = 0;
+    while (rows.hasRemaining()) {
+      key.readField(rows);
+      delta.readField(rows);
+      firstKey = firstKey == null ? key.toByteArray() : firstKey;
+      maxRowBytes = Math.max(maxRowBytes, delta.getLength());
+    }
+    if (firstKey == null) {
+      return Optional.empty();
+    }
+    byte[] successorKey = Arrays.copyOf(key.toByteArray(), key.getLength() + 1);
+    return Optional.of(new RowExtent(KeyRange.copyOf(firstKey, successorKey), maxRowBytes));
+  }
+
   /**
-   * Fails with {@code INVALID_ARGUMENT} if a row of {@code file} in {@code rowRange} would be too
-   * large. {@code newFiles} have those rows. The check is complete only if that range is locked and
-   * flushed. It skips the rows that {@code earlier} has read, unless {@code watch} saw them change.
+   * Fails with {@code INVALID_ARGUMENT} if a row of {@code file} in the range of {@code extent}
+   * would be too large. The check is complete only if that range is locked and flushed. It skips
+   * the rows that {@code earlier} has read, unless {@code watch} saw them change.
    */
   CompletableFuture<Result> checkRows(
-      Region region,
-      LoadFileContent file,
-      List<FileReference> newFiles,
-      KeyRange rowRange,
-      Result earlier,
-      WriteWatch watch) {
+      Region region, LoadFileContent file, RowExtent extent, Result earlier, WriteWatch watch) {
+    KeyRange rowRange = extent.range;
     long storedBytes = computeMaxStoredRowBytes(region.getRecord(), rowRange);
-    long loadedBytes = newFiles.stream().mapToLong(FileReference::getMaxRowBytes).max().orElse(0);
+    long loadedBytes = extent.maxRowBytes;
     if (storedBytes == 0 || storedBytes + loadedBytes <= getMaxRowBytes()) {
       return CompletableFuture.completedFuture(Result.NO_ROW_READ);
     }

@@ -32,11 +32,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -117,13 +119,7 @@ class BulkLoadTest {
 
   @Test
   void completesLoadAfterMergeOfLoadedAndUnloadedRegion() {
-    script.splitAt("m");
-    script.moveRegion("n", script.findOtherServer(script.findOwner("a")));
-    Node upperOwner = script.findOwner("n");
-    NetworkRule lostRequests =
-        network.dropMessages(
-            NetworkRule.matchRequests(DataMethods.LOAD)
-                .and(message -> message.destination().equals(upperOwner.getAddress())));
+    NetworkRule lostRequests = dropUpperPart();
     LoadFile file = createFile("loaded", "b", "n");
     assertThatThrownBy(() -> load(file)).hasMessageContaining("partly loaded");
     lostRequests.remove();
@@ -176,7 +172,7 @@ class BulkLoadTest {
     mergeRegions();
     load(createFile("other", "x"));
 
-    assertThat(script.await(script.table.loadAndListSkipped(file)))
+    assertThat(script.await(script.table.loadAndListSkipped(file, new HashSet<>())))
         .containsExactly(file.getContent().getRange());
     assertThat(script.readVersions("b")).containsExactly("loaded");
   }
@@ -184,7 +180,7 @@ class BulkLoadTest {
   @Test
   void skipsRepetitionInCloneRestoredAndUndroppedTable(@TempDir Path directory) {
     LoadFile file = createFile("loaded", "b", "n");
-    assertThat(script.await(script.table.loadAndListSkipped(file))).isEmpty();
+    assertThat(script.await(script.table.loadAndListSkipped(file, new HashSet<>()))).isEmpty();
     script.await(script.table.deleteRow("b"));
     script.put("n", "later");
     script.await(script.admin.createSnapshot(TABLE, "snapshot"));
@@ -298,21 +294,57 @@ class BulkLoadTest {
     script.assertRejected(load, "row 'n'");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "n", "z"})
+  void changesNoRegionIfRowOutgrowsLimitWithStoredCells(String storedKey) {
+    script.splitAt("m");
+    script.splitAt("t");
+    String largeValue = "x".repeat(600_000);
+    script.put(storedKey, largeValue);
+    LoadFile file = createFile(largeValue, "a", "n", "z");
+
+    script.assertRejected(script.table.load(file), "row '" + storedKey + "'");
+    assertThat(script.scanKeys(Scan.ALL)).containsExactly(storedKey);
+
+    script.await(script.table.deleteRow(storedKey));
+    load(file);
+    Stream.of("a", "n", "z").forEach(key -> assertThat(script.readVersions(key)).hasSize(1));
+  }
+
   @Test
   @Tag("expected-failure")
-  void changesNoRegionIfRowOutgrowsLimitWithStoredCells() {
-    script.splitAt("m");
-    String largeValue = "x".repeat(600_000);
-    script.put("n", largeValue);
-    LoadFile file = createFile(largeValue, "a", "n");
+  void changesNoRegionIfStreamIsEnabledBetweenTwoRegions() {
+    LoadFile file = createFile("loaded", "b", "n");
+    NetworkRule lostRequests = dropUpperPart();
+    CompletableFuture<Void> load = script.table.load(file);
+    while (script.get("b").isEmpty()) {
+      script.simulation.runFor(Duration.ofMillis(10));
+    }
+    changeStreamRetention(Duration.ofDays(1));
+    lostRequests.remove();
 
-    assertThatThrownBy(() -> load(file)).hasMessageContainingAll("partly loaded", "row 'n'");
+    assertThatThrownBy(() -> script.await(load)).hasMessageContaining("partly loaded");
+    assertThat(script.scanKeys(Scan.ALL)).containsExactly("b");
 
-    assertThat(script.scanKeys(Scan.ALL)).containsExactly("a", "n");
-    script.await(script.table.deleteRow("n"));
+    changeStreamRetention(Duration.ZERO);
     load(file);
-    assertThat(script.readVersions("a")).hasSize(1);
-    assertThat(script.readVersions("n")).hasSize(1);
+    assertThat(script.readVersions("b")).containsExactly("loaded");
+    assertThat(script.readVersions("n")).containsExactly("loaded");
+  }
+
+  @Test
+  void reportsNoRangeOfOwnFailedCallAsSkipped() {
+    LoadFile file = createFile("loaded", "b", "n");
+    NetworkRule lostRequests = dropUpperPart();
+    var ownOperationTimesNanos = new HashSet<Long>();
+    assertThatThrownBy(
+            () -> script.await(script.table.loadAndListSkipped(file, ownOperationTimesNanos)))
+        .hasMessageContaining("partly loaded");
+    lostRequests.remove();
+
+    assertThat(script.await(script.table.loadAndListSkipped(file, ownOperationTimesNanos)))
+        .isEmpty();
+    assertThat(script.await(script.table.loadAndListSkipped(file, new HashSet<>()))).hasSize(2);
   }
 
   @Test
@@ -405,9 +437,7 @@ class BulkLoadTest {
 
   @Test
   void rejectsTableWithChangeStream() {
-    script.await(
-        script.admin.alterTable(
-            TABLE, List.of(new TableChange.SetChangeRetention(Duration.ofDays(1)))));
+    changeStreamRetention(Duration.ofDays(1));
 
     script.assertRejected(script.table.load(createFile("loaded", "b")), "has a change stream");
     assertThat(script.scanKeys(Scan.ALL)).isEmpty();
@@ -487,6 +517,23 @@ class BulkLoadTest {
                     .call(owner.getAddress(), DataMethods.LOAD, request, TIMEOUT),
                 TIMEOUT))
         .hasMessageContaining(expectedMessage);
+  }
+
+  /** Splits at "m", and drops the load requests for the upper region, apart from its check. */
+  private NetworkRule dropUpperPart() {
+    script.splitAt("m");
+    script.moveRegion("n", script.findOtherServer(script.findOwner("a")));
+    Node upperOwner = script.findOwner("n");
+    var requestCount = new AtomicInteger();
+    return network.dropMessages(
+        NetworkRule.matchRequests(DataMethods.LOAD)
+            .and(message -> message.destination().equals(upperOwner.getAddress()))
+            .and(_ -> requestCount.incrementAndGet() > 1));
+  }
+
+  private void changeStreamRetention(Duration retention) {
+    script.await(
+        script.admin.alterTable(TABLE, List.of(new TableChange.SetChangeRetention(retention))));
   }
 
   private void load(LoadFile file) {

@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -143,6 +144,26 @@ class CallOutcomeTest {
 
     assertUnknownOutcome(creation);
     assertThat(script.await(admin.listSnapshots())).isEmpty();
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void retriedCloneFailsAfterMoreDropsThanMasterRetains() {
+    script.await(admin.createSnapshot(TABLE, "snapshot"));
+    dropFirstReply(AdminMethods.CLONE_SNAPSHOT);
+    var creation = admin.cloneSnapshot("snapshot", "clone");
+    simulation.runFor(Duration.ofSeconds(1));
+    script.await(admin.dropTable("clone", UndoMode.PURGE));
+    for (int index = 0; index < 512; index++) {
+      script.await(admin.createSnapshot(TABLE, "other"));
+      script.await(admin.dropSnapshot("other"));
+    }
+    assertThat(creation).isNotDone();
+
+    script.cluster.getActiveMaster().getProcess().kill();
+
+    script.await(creation);
+    assertThat(script.await(admin.listTables())).hasSize(2);
   }
 
   @Test
