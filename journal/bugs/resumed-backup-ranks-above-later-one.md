@@ -6,7 +6,7 @@
 
 **Cause.** Each attempt chose a new number, and kept the first attempt's snapshot.
 
-**Fix.** The job stores its number before it takes its snapshot, and fails if another job has reached that number. A job that 0.4.0 started has no stored number, so it takes a new snapshot.
+**Fix.** The job stores its number before it takes its snapshot, and fails if another job has reached that number. A job that 0.4.0 started has no stored number, and [is treated differently](upgrade-replaces-snapshot-of-running-backup.md).
 Comparing the snapshots' times was rejected, because it would trust the clocks of two clusters.
 
 **Cost.** One more metadata commit per backup, not measured. The interrupted job also fails if it had no snapshot yet.

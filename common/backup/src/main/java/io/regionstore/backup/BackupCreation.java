@@ -33,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a temporary snapshot, copies the files that the storage lacks, and writes a manifest.
@@ -51,6 +52,7 @@ final class BackupCreation extends BackupJob {
   private final BackupManifest.Builder header = BackupManifest.newBuilder();
   private SnapshotHandle snapshot = SnapshotHandle.getDefaultInstance();
   private Set<StoreFileId> protectedFileIds = Set.of();
+  private @Nullable BackupManifest newestHeader;
   private int number;
   private boolean isCommitted;
   private boolean hasUnfinishedPruning;
@@ -73,7 +75,8 @@ final class BackupCreation extends BackupJob {
                     unused ->
                         isCommitted || reservedNumber.isPresent()
                             ? Futures.completedVoid()
-                            : state.reserveNumber(number))
+                            : checkEarlierSnapshot()
+                                .thenCompose(checked -> state.reserveNumber(number)))
                 .thenCompose(unused -> takeSnapshot())
                 .thenCompose(unused -> host.useSnapshot(snapshot, () -> copySnapshot(lock))));
   }
@@ -106,11 +109,35 @@ final class BackupCreation extends BackupJob {
             .formatted(
                 storage.describeLocation(), content.getSchema().getName(), spec.getTableName()));
     if (manifest.getNumber() >= number) {
-      throw new StoreException(
-          ErrorCode.ALREADY_EXISTS,
-          "another job added backup %d to %s while this one was interrupted, and may have later rows"
-              .formatted(manifest.getNumber(), storage.describeLocation()));
+      throw createLaterBackupError(manifest.getNumber());
     }
+    newestHeader = content.toBuilder().clearFiles().build();
+  }
+
+  /**
+   * A master of 0.4.0 takes the snapshot without a reservation. The job keeps it, unless the newest
+   * backup may be later. The times of two clusters prove no order.
+   */
+  private CompletableFuture<Void> checkEarlierSnapshot() {
+    BackupManifest newest = newestHeader;
+    if (newest == null || !state.hasSnapshot()) {
+      return Futures.completedVoid();
+    }
+    return takeSnapshot()
+        .thenRun(
+            () -> {
+              if (newest.getClusterId() != header.getClusterId()
+                  || newest.getCreationTimeMicros() > header.getCreationTimeMicros()) {
+                throw createLaterBackupError(number - 1);
+              }
+            });
+  }
+
+  private StoreException createLaterBackupError(int laterNumber) {
+    return new StoreException(
+        ErrorCode.ALREADY_EXISTS,
+        "another job added backup %d to %s while this one was interrupted, and may have later rows"
+            .formatted(laterNumber, storage.describeLocation()));
   }
 
   private CompletableFuture<Void> takeSnapshot() {

@@ -244,7 +244,7 @@ public abstract class BackupJob implements TaskObserver {
 
   /**
    * Runs {@code action} on the copies of {@code ids}. A backup may replace one meanwhile, so a
-   * defect is retryable if another copy has appeared.
+   * defect is retryable if the copies of a file have changed.
    */
   final CompletableFuture<Void> useCopies(
       Set<StoreFileId> ids, Function<CopyInventory, CompletableFuture<Void>> action) {
@@ -260,7 +260,7 @@ public abstract class BackupJob implements TaskObserver {
     if (StoreException.getCode(failure) != ErrorCode.CORRUPTED) {
       return failedFuture(failure);
     }
-    return io.runQuery(() -> CopyInventory.listCopies(storage, ids).hasCopyBeyond(inventory))
+    return io.runQuery(() -> CopyInventory.listCopies(storage, ids).hasOtherCopiesThan(inventory))
         .thenCompose(
             hasNewCopy ->
                 hasNewCopy

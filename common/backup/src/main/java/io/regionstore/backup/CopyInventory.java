@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The copies that a storage has of some store files. Repeated uploads can leave several of one. */
 final class CopyInventory {
@@ -82,14 +83,13 @@ final class CopyInventory {
     return copy;
   }
 
-  /** Returns whether this inventory has a copy that {@code earlier} lacks. */
-  boolean hasCopyBeyond(CopyInventory earlier) {
-    return copiesById.keySet().stream()
-        .anyMatch(id -> !earlier.listKeys(id).containsAll(listKeys(id)));
+  /** Returns whether a file still has a copy, and other copies than in {@code earlier}. */
+  boolean hasOtherCopiesThan(CopyInventory earlier) {
+    return copiesById.keySet().stream().anyMatch(id -> !earlier.listKeys(id).equals(listKeys(id)));
   }
 
-  private List<String> listKeys(StoreFileId id) {
-    return getCopies(id).stream().map(copy -> copy.object().key()).toList();
+  private Set<String> listKeys(StoreFileId id) {
+    return getCopies(id).stream().map(copy -> copy.object().key()).collect(Collectors.toSet());
   }
 
   private StoreException createMissingCopyError(StoreFileId id, BackupFile file) {

@@ -9,8 +9,11 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +54,9 @@ final class DirectoryLock implements BackupStorage.Lock {
           isShared
               ? FileChannel.open(path)
               : FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      if (!isShared && BackupKeys.isReaderKey(String.valueOf(path.getFileName()))) {
+        allowReadsByAllUsers();
+      }
       isLocked = channel.tryLock(0, Long.MAX_VALUE, isShared) != null;
       return isLocked;
     } catch (OverlappingFileLockException lockedInThisProcess) {
@@ -59,6 +65,16 @@ final class DirectoryLock implements BackupStorage.Lock {
       if (!isLocked) {
         close();
       }
+    }
+  }
+
+  /** Another user's pruning opens the file. This opens it too, so it must precede the lock. */
+  private void allowReadsByAllUsers() {
+    try {
+      Files.getFileAttributeView(path, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS)
+          .setPermissions(PosixFilePermissions.fromString("rw-r--r--"));
+    } catch (IOException ignored) {
+      // The mount options of some file systems fix the permissions.
     }
   }
 

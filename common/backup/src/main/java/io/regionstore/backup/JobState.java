@@ -25,7 +25,12 @@ public interface JobState {
     return Optional.empty();
   }
 
-  /** Stores the number of a new backup. On completion, the job has no snapshot from before that. */
+  /** Returns whether an earlier attempt has taken the job's snapshot. */
+  default boolean hasSnapshot() {
+    return false;
+  }
+
+  /** Stores the number of a new backup. */
   default CompletableFuture<Void> reserveNumber(int number) {
     return Futures.completedVoid();
   }

@@ -49,7 +49,7 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The attempts of one backup job in one term, and the job's durable state. */
@@ -173,7 +173,7 @@ public final class BackupJobRun implements JobState {
 
   @Override
   public CompletableFuture<Void> beginCommit(BackupJobResult plannedResult) {
-    return updateRecord((job, _) -> job.setIsCommitting(true).setPlannedResult(plannedResult));
+    return updateRecord(job -> job.setIsCommitting(true).setPlannedResult(plannedResult));
   }
 
   @Override
@@ -185,12 +185,12 @@ public final class BackupJobRun implements JobState {
 
   @Override
   public CompletableFuture<Void> reserveNumber(int number) {
-    return updateRecord(
-        (job, edit) -> {
-          job.setReservedNumber(number);
-          // A master of 0.4.0 took its snapshot without a reservation.
-          findSnapshot().ifPresent(snapshot -> edit.removeRow(MetadataRows.of(snapshot)));
-        });
+    return updateRecord(job -> job.setReservedNumber(number));
+  }
+
+  @Override
+  public boolean hasSnapshot() {
+    return findSnapshot().isPresent();
   }
 
   @Override
@@ -201,7 +201,7 @@ public final class BackupJobRun implements JobState {
 
   @Override
   public CompletableFuture<Void> pinNumber(int number) {
-    return updateRecord((job, _) -> job.getStatusBuilder().getSpecBuilder().setNumber(number));
+    return updateRecord(job -> job.getStatusBuilder().getSpecBuilder().setNumber(number));
   }
 
   @Override
@@ -333,15 +333,14 @@ public final class BackupJobRun implements JobState {
         && code != ErrorCode.INVALID_ARGUMENT;
   }
 
-  private CompletableFuture<Void> updateRecord(
-      BiConsumer<BackupJobRecord.Builder, MetadataEdit> change) {
+  private CompletableFuture<Void> updateRecord(Consumer<BackupJobRecord.Builder> change) {
     return store.update(
         edit -> {
           if (isCancelled()) {
             throw new CancellationException("the job has ended");
           }
           BackupJobRecord.Builder job = jobs.getJob(jobId).toBuilder();
-          change.accept(job, edit);
+          change.accept(job);
           edit.putRow(MetadataRows.of(job.build()));
           addCheckpoint(edit);
         });

@@ -5,6 +5,7 @@ import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.backup.DirectoryStorage;
 import io.regionstore.client.BackupInfo;
 import io.regionstore.client.BackupOptions;
 import io.regionstore.client.PruneResult;
@@ -22,6 +23,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -102,6 +104,19 @@ class BackupTest extends BackupFixture {
         .isEqualTo(1);
     assertThat(abandonedLock).doesNotExist();
     assertThat(directory).isDirectoryNotContaining("glob:**/reader-*");
+  }
+
+  /** The existing file has the mode that a umask of 077 gives a new one. */
+  @Test
+  void makesLockOfReaderReadableByAllUsers() throws IOException {
+    String key = "reader-0000000000000001";
+    Path file = Files.createFile(directory.resolve(key));
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+
+    new DirectoryStorage(directory).acquireLock(key, /* jobId= */ 1).close();
+
+    assertThat(Files.getPosixFilePermissions(file))
+        .isEqualTo(PosixFilePermissions.fromString("rw-r--r--"));
   }
 
   @Test

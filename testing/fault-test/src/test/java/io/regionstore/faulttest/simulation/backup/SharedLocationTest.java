@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.regionstore.client.AsyncAdmin;
 import io.regionstore.client.BackupInfo;
+import io.regionstore.client.OperatorClient;
 import io.regionstore.client.UndoMode;
 import io.regionstore.coordination.CoordinationStore;
 import io.regionstore.coordination.DeploymentCheck;
@@ -14,6 +15,12 @@ import io.regionstore.coordination.DeploymentRecord;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
 import io.regionstore.faulttest.simulation.SimulatedObjectStore;
+import io.regionstore.protocol.BackupJobId;
+import io.regionstore.protocol.BackupJobSpec;
+import io.regionstore.protocol.BackupJobStatus;
+import io.regionstore.protocol.BackupMethods;
+import io.regionstore.protocol.BeginBackupRequest;
+import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
@@ -34,6 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Two clusters with default settings use one location, with outages, late requests and defects. */
 class SharedLocationTest extends BackupFixture {
   private static final URI LOCATION = URI.create("s3://backups/table");
+  private static final long JOB_ID = 7;
   private static final List<String> OUTAGE_TRIGGERS =
       List.of(
           "PUT manifest",
@@ -146,6 +154,47 @@ class SharedLocationTest extends BackupFixture {
 
     assertThat(objectStore.listKeys(".store")).doesNotContainAnyElementsOf(oldKeys);
     standby.simulation.await(reader, Duration.ofMinutes(10));
+  }
+
+  @Test
+  void restoreContinuesAfterDeletionOfCopyThatItsListingPreferred() {
+    uploadBackup(script);
+    String key = objectStore.listKeys(".store").getFirst();
+    String oldKey = key.replaceFirst("[0-9a-f]{16}\\.store", "ffffffffffffffff.store");
+    for (String copiedKey : objectStore.listKeys("")) {
+      if (copiedKey.startsWith(key)) {
+        objectStore.putObject(copiedKey.replace(key, oldKey), objectStore.getBytes(copiedKey));
+      }
+    }
+    standbyStore.setRequestListener(
+        request -> {
+          if (request.equals("GET " + oldKey)) {
+            objectStore.deleteObjects(List.of(oldKey));
+          }
+        });
+
+    assertThat(restoreNewestBackup(standby)).isEqualTo(expectedValues);
+    assertThat(objectStore.listKeys(oldKey)).isEmpty();
+  }
+
+  @Test
+  void jobKeepsSnapshotThatPrecedesItsReservation() {
+    uploadBackup(script);
+    takeSnapshotOfJob();
+    script.await(script.table.deleteRow("a"));
+
+    assertThat(runJobWithSnapshot().getState()).isEqualTo(BackupJobStatus.State.SUCCEEDED);
+    assertThat(restoreNewestBackup(standby)).isEqualTo(expectedValues);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void jobWithoutReservationFailsAfterBackupThatMayBeLater(boolean isOfOtherCluster) {
+    takeSnapshotOfJob();
+    uploadBackup(isOfOtherCluster ? standby : script);
+
+    assertThat(runJobWithSnapshot().getFailure().getMessage()).contains("may have later rows");
+    assertThat(objectStore.listKeys("manifest-000002")).isEmpty();
   }
 
   @Test
@@ -292,6 +341,33 @@ class SharedLocationTest extends BackupFixture {
     script.simulation.runUntil(objectStore::isDisconnected, Duration.ofMinutes(1));
     script.simulation.runFor(Duration.ofSeconds(1));
     return backup;
+  }
+
+  /** As a master of 0.4.0 does, which reserves no number first. */
+  private void takeSnapshotOfJob() {
+    callMaster(
+        BackupMethods.BEGIN_BACKUP,
+        BeginBackupRequest.newBuilder().setRequestId(JOB_ID).setTableName(TABLE).build());
+    script.simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  private BackupJobStatus runJobWithSnapshot() {
+    callMaster(
+        BackupMethods.START_JOB,
+        BackupJobSpec.newBuilder()
+            .setJobId(JOB_ID)
+            .setLocation(LOCATION.toString())
+            .setTableName(TABLE)
+            .setParallelism(1)
+            .build());
+    script.simulation.runFor(Duration.ofSeconds(10));
+    return callMaster(BackupMethods.GET_JOB, BackupJobId.newBuilder().setJobId(JOB_ID).build());
+  }
+
+  private <Q, R> R callMaster(RpcMethod<Q, R> method, Q request) {
+    return script.await(
+        OperatorClient.fromClient(script.createClient())
+            .callMaster(method, request, /* isWrite= */ true));
   }
 
   private static void uploadBackup(ScriptedCluster source) {
