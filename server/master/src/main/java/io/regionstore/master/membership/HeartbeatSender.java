@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -62,7 +63,7 @@ final class HeartbeatSender {
   private final String masterAddress;
   private MemtableUsage memtableUsage = MemtableUsage.getDefaultInstance();
   private long roundCount;
-  private long lastJoinNanos;
+  private OptionalLong lastJoinNanos = OptionalLong.empty();
 
   HeartbeatSender(
       MasterTerm term,
@@ -77,10 +78,9 @@ final class HeartbeatSender {
     this.growthLimiter = growthLimiter;
     failureTimeout = term.getSetting(MasterSettings.FAILURE_TIMEOUT);
     masterAddress = term.getContext().address().toString();
-    lastJoinNanos = term.getNowNanos();
   }
 
-  long getLastJoinNanos() {
+  OptionalLong getLastJoinNanos() {
     return lastJoinNanos;
   }
 
@@ -266,8 +266,9 @@ final class HeartbeatSender {
   }
 
   private void processStatus(ServerSession session, ShardStatus status) {
-    if (!session.isJoined()) {
-      lastJoinNanos = term.getNowNanos();
+    // An owner of regions has been running since an earlier term, or was only unreachable.
+    if (!session.isJoined() && !parts.registry.ownsRegions(session)) {
+      lastJoinNanos = OptionalLong.of(term.getNowNanos());
     }
     session.recordStatus(status);
     if (status.getTimeoutExtensionMillis() > 0) {

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -351,7 +352,8 @@ public final class ServerMonitor {
     return registry.listProcesses().stream().anyMatch(ProcessSession::isBusy);
   }
 
-  public long getLastJoinNanos() {
+  /** Returns when a server without regions last joined in this term. */
+  public OptionalLong getLastJoinNanos() {
     return heartbeats.getLastJoinNanos();
   }
 

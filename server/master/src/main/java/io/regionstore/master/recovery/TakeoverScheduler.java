@@ -81,7 +81,8 @@ final class TakeoverScheduler {
     long nowNanos = term.getNowNanos();
     boolean isClusterStarting =
         servers.size() < deadOwnerCount
-            && nowNanos - monitor.getLastJoinNanos() < JOIN_QUIET_PERIOD.toNanos();
+            && monitor.getLastJoinNanos().stream()
+                .anyMatch(joinNanos -> nowNanos - joinNanos < JOIN_QUIET_PERIOD.toNanos());
     int regionCount = 0;
     for (Request request : List.copyOf(requestsByServerId.values())) {
       boolean isDeferred =

@@ -124,6 +124,14 @@ class RecoveryTest {
   }
 
   @Test
+  void recoversMostServersWithinOneSecondOfMasterFailover() {
+    cluster.getProcess("server-0").kill();
+    cluster.getProcess("server-1").kill();
+    cluster.getActiveMaster().kill();
+    assertThat(measureRecovery()).isLessThan(Duration.ofSeconds(1));
+  }
+
+  @Test
   void replacesPausedMasterWithinTwoSecondsAndDemotesIt() {
     SimulatedProcess first = cluster.getActiveMaster();
     first.pause();
