@@ -166,7 +166,7 @@ final class FileLifecycle {
     List<ServerStatus> servers =
         isSpill ? directory.chooseSpillReplicaSet() : directory.chooseReplicaSet(kind);
     if (servers.size() < FileRecords.WRITE_QUORUM) {
-      directory.probeUnresponsiveServers();
+      directory.probeUnusableServers();
       if (isMetadata && !hasChosenReplicaSet) {
         metadataWaits.recordWaitForAbsentServers(
             AwaitedServers.NEW_FILE_ID,

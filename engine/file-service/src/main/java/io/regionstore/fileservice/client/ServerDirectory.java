@@ -69,6 +69,7 @@ public final class ServerDirectory {
   private long pollCount;
   private long nextUrgentProbeNanos;
   private boolean hasLocalLogServer;
+  private boolean isProbingForSpace;
   private boolean isStopped;
 
   ServerDirectory(ProcessContext context, Catalog catalog) {
@@ -179,19 +180,42 @@ public final class ServerDirectory {
     return listing;
   }
 
-  /** Probes some unresponsive servers, so that a blocked caller need not wait for the next poll. */
-  void probeUnresponsiveServers() {
+  /**
+   * Probes some servers that are unresponsive or have no space for logs, so that a blocked caller
+   * need not wait for the next poll.
+   */
+  void probeUnusableServers() {
     long nowNanos = context.environment().getEventLoop().getMonotonicNanos();
     if (nowNanos - nextUrgentProbeNanos < 0) {
       return;
     }
     nextUrgentProbeNanos = nowNanos + MIN_URGENT_PROBE_INTERVAL.toNanos();
     var servers = new ArrayList<>(serversByName.values());
-    servers.removeIf(server -> server.isResponsive() || server.isDeclaredLost());
+    servers.removeIf(
+        server -> (server.isResponsive() && !rejectsLogs(server)) || server.isDeclaredLost());
     Collections.shuffle(servers, context.environment().getRandom());
     servers.stream()
         .limit(PROBES_PER_POLL)
         .forEach(server -> Futures.logFailure(server.probeStatus(), "probing " + server.getName()));
+  }
+
+  /** Writes are rejected meanwhile, so no call would show that space has been freed. */
+  private void probeWhileLogsLackSpace() {
+    isProbingForSpace =
+        !isStopped
+            && serversByName.values().stream().anyMatch(ServerDirectory::rejectsLogs)
+            && countHealthyDomains(FileKind.LOG_SEGMENT) < FileRecords.WRITE_QUORUM;
+    if (isProbingForSpace) {
+      probeUnusableServers();
+      context
+          .environment()
+          .getEventLoop()
+          .schedule(MIN_URGENT_PROBE_INTERVAL, this::probeWhileLogsLackSpace);
+    }
+  }
+
+  private static boolean rejectsLogs(RemoteServer server) {
+    return server.getStatus().filter(status -> !status.getAcceptsLogSegments()).isPresent();
   }
 
   /**
@@ -412,6 +436,9 @@ public final class ServerDirectory {
       RemoteServer server = probeOrder.remove();
       probeOrder.add(server);
       Futures.logFailure(server.probeStatus(), "probing " + server.getName());
+    }
+    if (!isProbingForSpace) {
+      probeWhileLogsLackSpace();
     }
     return Futures.completedVoid();
   }

@@ -42,6 +42,9 @@ public final class FileServer implements Service {
   private static final Duration DISK_EPOCH_INTERVAL = Duration.ofSeconds(2);
 
   private static final Duration SPACE_MEASUREMENT_INTERVAL = Duration.ofMillis(500);
+
+  /** Writes may be waiting for the measurement that finds free space. */
+  private static final Duration FULL_DISK_MEASUREMENT_INTERVAL = Duration.ofMillis(100);
   private static final Duration JOURNAL_CLEANING_INTERVAL = Duration.ofMillis(500);
 
   private final ProcessContext context;
@@ -180,7 +183,15 @@ public final class FileServer implements Service {
     stopActions.add(service::stop);
     service.start();
     new Scrubber(context, disk, scheduler, store, diskMonitor).start(() -> !isStopped);
-    startTask("measuring free disk space", SPACE_MEASUREMENT_INTERVAL, store::measureFreeSpace);
+    PeriodicTasks.repeatWithDelay(
+        context.environment().getEventLoop(),
+        "measuring free disk space",
+        () ->
+            store.getSpace().acceptsLogSegments()
+                ? SPACE_MEASUREMENT_INTERVAL
+                : FULL_DISK_MEASUREMENT_INTERVAL,
+        () -> !isStopped,
+        store::measureFreeSpace);
     if (disk instanceof ReservingDisk) {
       startTask(
           "refilling the reserve file",

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
 import io.regionstore.runtime.Failpoint;
+import io.regionstore.simulation.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * All file servers lose power during a merge. See journal/bugs/stalls-in-long-fault-tests.md. All
+ * All file servers lose power during a merge, or are full. See journal/bugs/stalls-in-long-fault-tests.md. All
  * durations are simulated.
  */
 class MergeOutageTest {
@@ -29,6 +30,24 @@ class MergeOutageTest {
   void servesWithin450MillisOfTheRestart(int outageMillis) {
     assertThat(measureStall(Duration.ofMillis(outageMillis)).toMillis())
         .isBetween((long) outageMillis, outageMillis + 450L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2_100, 2_300, 2_500, 2_700, 2_900, 6_100})
+  void acceptsWritesWithin450MillisOfFreedSpace(int outageMillis) {
+    script.put("a", "before");
+    List<SimulatedDisk> disks =
+        script.cluster.getNodes(Node.Role.FILE_SERVER).stream().map(Node::getDisk).toList();
+    disks.forEach(disk -> disk.setCapacityBytes(disk.getUsedBytes()));
+    script.simulation.runFor(Duration.ofMillis(outageMillis - 100));
+    CompletableFuture<?> write = script.table.put("a", ScriptedCluster.FAMILY, "q", "during");
+    script.simulation.runFor(Duration.ofMillis(100));
+    assertThat(write).isNotDone();
+
+    disks.forEach(disk -> disk.setCapacityBytes(disk.getUsedBytes() + (16L << 30)));
+    script.simulation.runFor(Duration.ofMillis(450));
+
+    assertThat(write).isCompleted();
   }
 
   /** The fault test's bound counts this stall, although no range can serve meanwhile. */
