@@ -45,6 +45,7 @@ public final class FileServer implements Service {
 
   /** Writes may be waiting for the measurement that finds free space. */
   private static final Duration FULL_DISK_MEASUREMENT_INTERVAL = Duration.ofMillis(100);
+
   private static final Duration JOURNAL_CLEANING_INTERVAL = Duration.ofMillis(500);
 
   private final ProcessContext context;

@@ -49,28 +49,14 @@ public final class ServerRecovery {
   /** How long the opening of priority regions may delay the takeover of the others. */
   private static final Duration PRIORITY_OPEN_TIMEOUT = Duration.ofSeconds(3);
 
+  /** How long a region that is looked up during the opening of a batch waits for its takeover. */
+  private static final Duration PRIORITY_POLL_INTERVAL = Duration.ofMillis(200);
+
   /** How long the opening of one batch may delay the next takeover from the same server. */
   private static final Duration BATCH_OPEN_TIMEOUT = Duration.ofSeconds(5);
 
   /** A fence in progress. */
   private record Fence(long startNanos, @Nullable String lastFailure) {}
-
-  /** What the earlier takeovers from one dead server were, which decides the next one's regions. */
-  private enum TakeoverPhase {
-    /** No takeover had only priority regions. */
-    INITIAL,
-    /** The last takeover had only priority regions, so the next one must include others. */
-    AFTER_PRIORITY_BATCH,
-    /** An earlier takeover had only priority regions, and the last one had others too. */
-    AFTER_MIXED_BATCH;
-
-    TakeoverPhase getNextPhase(boolean isPriorityOnly) {
-      if (isPriorityOnly) {
-        return AFTER_PRIORITY_BATCH;
-      }
-      return this == INITIAL ? INITIAL : AFTER_MIXED_BATCH;
-    }
-  }
 
   private final MasterTerm term;
   private final MetadataStore store;
@@ -190,7 +176,10 @@ public final class ServerRecovery {
       term.runInBackground(
           CompletableFuture.allOf(revokeServer(serverId), fenceLog(serverId))
               .thenCompose(_ -> term.bind(candidates))
-              .thenCompose(prepared -> reassignRegions(serverId, prepared, TakeoverPhase.INITIAL))
+              .thenCompose(
+                  prepared ->
+                      reassignRegions(
+                          serverId, prepared, /* hadSplits= */ false, Futures.completedVoid()))
               .whenComplete((_, _) -> startNanosByServerId.remove(serverId)),
           "recovering serverId=" + serverId);
     }
@@ -206,33 +195,51 @@ public final class ServerRecovery {
   }
 
   /**
-   * Steps 3 to 5, for one batch of regions after another. Priority regions get at most every second
-   * takeover to themselves, because a batch serves only once all of its claims are committed.
+   * Steps 3 to 5, for one batch of regions after another. A batch serves only once all of its
+   * claims are committed, so priority regions get takeovers to themselves. The first precedes all
+   * batches, and later ones run beside them.
+   *
+   * @param hadSplits whether an earlier takeover from {@code serverId} had only priority regions
+   * @param batchOpening completes when the next batch may start
    */
   private CompletableFuture<Void> reassignRegions(
-      long serverId, List<Candidate> candidates, TakeoverPhase phase) {
-    if (state.getOwnedRegions(serverId).isEmpty()) {
-      return Futures.completedVoid();
+      long serverId,
+      List<Candidate> candidates,
+      boolean hadSplits,
+      CompletableFuture<Void> batchOpening) {
+    if (state.getOwnedRegions(serverId).isEmpty() || batchOpening.isCompletedExceptionally()) {
+      return batchOpening;
+    }
+    if (!batchOpening.isDone() && !priorities.needsPriorityTakeover(serverId, hadSplits)) {
+      return awaitEndOrTimeout(batchOpening, PRIORITY_POLL_INTERVAL)
+          .thenCompose(_ -> priorityOpenings)
+          .thenCompose(_ -> reassignRegions(serverId, candidates, hadSplits, batchOpening));
     }
     return chooseNewOwners(serverId)
         .thenCompose(
             newOwnerIds -> {
-              boolean isPriorityOnly =
-                  phase != TakeoverPhase.AFTER_PRIORITY_BATCH
-                      && priorities.needsPriorityTakeover(
-                          serverId, /* hadSplits= */ phase != TakeoverPhase.INITIAL);
-              return commitTakeover(
-                      serverId, listAvailableCandidates(candidates), newOwnerIds, isPriorityOnly)
-                  .thenCompose(
-                      records ->
-                          isPriorityOnly
-                              ? awaitPriorityOpening(records)
-                              : requestOpening(serverId, records))
+              List<Candidate> available = listAvailableCandidates(candidates);
+              boolean hasPriorityRegions = priorities.needsPriorityTakeover(serverId, hadSplits);
+              CompletableFuture<Void> priorityOpening =
+                  hasPriorityRegions
+                      ? commitTakeover(serverId, available, newOwnerIds, /* isPriorityOnly= */ true)
+                          .thenCompose(this::awaitPriorityOpening)
+                      : Futures.completedVoid();
+              CompletableFuture<Void> lastBatchOpening =
+                  batchOpening.isDone() && (hadSplits || !hasPriorityRegions)
+                      ? commitTakeover(
+                              serverId, available, newOwnerIds, /* isPriorityOnly= */ false)
+                          .thenCompose(records -> requestOpening(serverId, records))
+                      : batchOpening;
+              return priorityOpening
                   .thenCompose(_ -> priorityOpenings)
                   .thenCompose(
                       _ ->
                           reassignRegions(
-                              serverId, candidates, phase.getNextPhase(isPriorityOnly)));
+                              serverId,
+                              candidates,
+                              hadSplits || hasPriorityRegions,
+                              lastBatchOpening));
             });
   }
 

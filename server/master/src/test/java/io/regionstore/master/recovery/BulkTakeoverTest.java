@@ -52,8 +52,10 @@ class BulkTakeoverTest {
     assertThat(listStates()).containsOnly(RegionState.ONLINE);
   }
 
-  @Test
-  void opensRegionThatIsLocatedAfterPriorityTakeoverBeforeNextBatch() {
+  /** The lookup comes during the opening of the priority regions, or of the first batch. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void opensRegionThatIsLocatedAfterPriorityTakeoverBeforeFirstBatch(boolean hasBatchStarted) {
     NetworkRule lostCommits =
         network.dropMessages(NetworkRule.matchRequests(ClusterMethods.COMMIT));
     var _ =
@@ -61,8 +63,12 @@ class BulkTakeoverTest {
             AdminMethods.SPLIT_REGION, TestCluster.createSplitRequest(5), TestCluster.TIMEOUT);
     runForSeconds(2);
     lostCommits.remove();
+    NetworkRule openRequests =
+        network.delayMessages(
+            NetworkRule.matchRequests(ClusterMethods.OPEN_REGIONS), Duration.ZERO);
     restartServerWithCommitDelay(Duration.ofMillis(200));
-    runForSeconds(2);
+    cluster.waitUntil(() -> openRequests.getMatchCount() > 0);
+    runForSeconds(hasBatchStarted ? 1 : 0);
 
     cluster.callMaster(
         DataMethods.LOCATE,
@@ -73,8 +79,10 @@ class BulkTakeoverTest {
     cluster.waitUntil(() -> listStates().getLast() == RegionState.ONLINE);
 
     assertThat(Collections.frequency(listStates(), RegionState.ONLINE))
-        .as("one batch, two daughters and the located region")
-        .isEqualTo(BATCH_REGION_COUNT + 3);
+        .as("at most two daughters and the located region")
+        .isLessThanOrEqualTo(3);
+    runForSeconds(10);
+    assertThat(listStates()).containsOnly(RegionState.ONLINE);
   }
 
   @Test

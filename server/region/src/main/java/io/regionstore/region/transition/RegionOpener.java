@@ -52,6 +52,9 @@ public final class RegionOpener {
   /** One commit at a time, so that all servers together cannot stall the master's event loop. */
   private final TaskLimiter claimExecutor;
 
+  /** For requests of several commits, which must not delay the regions that the master prefers. */
+  private final TaskLimiter bulkClaimExecutor;
+
   public RegionOpener(
       HostContext host,
       FileService fileService,
@@ -66,6 +69,7 @@ public final class RegionOpener {
     this.flusher = flusher;
     this.heldRequests = heldRequests;
     claimExecutor = new TaskLimiter(1, host.environment().getEventLoop());
+    bulkClaimExecutor = new TaskLimiter(1, host.environment().getEventLoop());
   }
 
   /** Completes when each region serves, or has turned out to belong to another server. */
@@ -96,10 +100,12 @@ public final class RegionOpener {
         newRegions.stream()
             .filter(region -> !RecordTransitions.isOpenedByOwner(region.getRecord()))
             .toList();
+    TaskLimiter executor =
+        newRegions.size() > MAX_CLAIMS_PER_COMMIT ? bulkClaimExecutor : claimExecutor;
     List<CompletableFuture<List<Region>>> claims =
         newRegions.stream()
             .gather(Gatherers.windowFixed(MAX_CLAIMS_PER_COMMIT))
-            .map(regions -> claimExecutor.submit(() -> claimRegions(regions)))
+            .map(regions -> executor.submit(() -> claimRegions(regions)))
             .toList();
     completions.add(
         job.endWith(

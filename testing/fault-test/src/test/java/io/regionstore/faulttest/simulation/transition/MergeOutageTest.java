@@ -17,8 +17,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * All file servers lose power during a merge, or are full. See journal/bugs/stalls-in-long-fault-tests.md. All
- * durations are simulated.
+ * All file servers lose power during a merge, or are full. See
+ * journal/bugs/stalls-in-long-fault-tests.md. All durations are simulated.
  */
 class MergeOutageTest {
   private final ScriptedCluster script =
