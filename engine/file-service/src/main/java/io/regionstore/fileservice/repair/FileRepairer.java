@@ -83,7 +83,10 @@ public final class FileRepairer {
   private Set<String> inventoriedServerNames = Set.of();
   private long nextInventoryNanos;
   private int fileCount;
-  private int overdueFileCount;
+
+  /** Assigned on the background executor. */
+  private volatile int overdueFileCount;
+
   private boolean isClosed;
 
   public FileRepairer(
@@ -177,16 +180,6 @@ public final class FileRepairer {
     forecast.addSample(nowNanos, inventory.getServers().getFreeBytesByName());
     return Futures.computeInBackground(environment, () -> createReplicaTasks(inventory, nowNanos))
         .thenCombine(
-            Futures.computeInBackground(
-                environment,
-                () ->
-                    underReplicatedFiles.selectOverdue(
-                        inventory.findUnderReplicatedFileIds(), nowNanos)),
-            (tasks, overdueFileIds) -> {
-              overdueFileCount = overdueFileIds.size();
-              return tasks;
-            })
-        .thenCombine(
             converter.createTasks(inventory),
             (tasks, conversions) -> {
               tasks.addAll(conversions);
@@ -204,6 +197,8 @@ public final class FileRepairer {
 
   /** Returns a mutable list of the copies and removals that {@code inventory} requires. */
   private List<Task> createReplicaTasks(ReplicaInventory inventory, long nowNanos) {
+    overdueFileCount =
+        underReplicatedFiles.selectOverdue(inventory.findUnderReplicatedFileIds(), nowNanos).size();
     var tasks = new ArrayList<Task>();
     List<ReplicaInventory.DegradedFile> degradedFiles = inventory.findFilesToRepair();
     Set<Long> unavailableFileIds =
