@@ -78,3 +78,10 @@ Its `keeps...` tests, which pass before and after, and `FailureDetectorTest` gua
 `recoversWithin2SecondsIfTheMasterPausesJustBeforeItsVerdict` and `SuccessivePausesTest` are expected failures.
 
 With the later [health policy](../decisions/health-policy.md), only the case of eight pauses still fails.
+
+## A failed attempt at eight pauses
+
+A delay was made to raise its process's timeout at most to the failure timeout, if it had led to a verdict while no other process was suspect. The eight pauses then took under 2 s in the simulation.
+
+It was reverted. `HealthPolicyTest.remembersPauseOfServerForTenTimeouts` failed: a server that paused again 1 s after its fence was fenced after 1.1 s, and the test requires at least 1.5 s.
+The master cannot tell this schedule from a region whose load silences each of its owners in turn, where the raised timeout is what ends the series of failovers. A narrower rule, which applies only after another server's verdict, would remove just that protection, and was not built.

@@ -218,6 +218,25 @@ class StandbyTest {
   }
 
   @Test
+  void isUnreadyIfItReceivesNoLargeMessageFromServers() {
+    var cluster = new TestCluster(1, 1, Map.of());
+    String standbyName = cluster.getStandbyName();
+
+    cluster
+        .simulation
+        .getNetwork()
+        .dropMessages(
+            message ->
+                message.byteCount() > 1_280
+                    && message.source().host().equals(TestCluster.getAddress("server-0").host())
+                    && message.destination().equals(TestCluster.getAddress(standbyName)));
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.findUnreadyReason(standbyName))
+        .contains("it is cut off from most region servers");
+  }
+
+  @Test
   void succeedsALeaderThatClaimedItsTermAfterTheStandbyReadTheRecord() {
     TestCluster cluster = createCluster(Map.of());
     String leaderName = cluster.getMasterRecord().getName();
