@@ -135,7 +135,7 @@ Beside two spinning processes on one CPU, one at the nice value 12 waited 120 ms
 | 7; 12 | 0; 0 | 77; 104 | 124; 903 |
 | 7; 7 | 1 | 131 | 191 |
 
-So the background threads probably cause most of the long waits. **The default is unchanged,** because the latencies are too noisy to show the cost of nice 7, and [a lower priority has helped](background-pacing.md) at high rates.
+So the background threads probably cause most of the long waits. **The default was left unchanged** [until later](../bugs/starved-threads-delay-safepoints.md), because the latencies are too noisy to show the cost of nice 7, and [a lower priority has helped](background-pacing.md) at high rates.
 The next step is an alternating series at the sustained rate on an idle machine, with `-XX:JavaPriority1_To_OSPriority=7`.
 
 **A follower that ends its insertion at the owner's next shipment gained nothing, and was not kept.** It inserted slices of 2 MiB after a suspicion.

@@ -136,7 +136,7 @@ record ResourcePlan(int cpuCount, long memoryBytes, int regionServerCount) {
               List.of("-XX:+UseSerialGC", "-Xms48m", "-Xmn16m", "-XX:TieredStopAtLevel=1");
         });
     if (settings.get(ServerSettings.EVENT_LOOP_CPU).isPresent()) {
-      // At the nice value 12, background threads take an eighth of a pinned loop's CPU.
+      // Even at the nice value 12, background threads take an eighth of a pinned loop's CPU.
       options.add("-XX:JavaPriority1_To_OSPriority=19");
     }
     if ((role == Role.FILE_SERVER || role == Role.REGION_SERVER)
