@@ -24,7 +24,7 @@ The file is needed because a member that stays out soon lags by 500 transactions
 
 **Cost.** A divergence between two disks that both verify no longer heals by itself. If the leader is the wrong one, both followers leave, and there is no quorum until the operator acts.
 No known disk fault gives such a state, because a damaged log or snapshot fails its load, and is still replaced automatically.
-A flipped bit in the leader's memory does not change its incremental digest, so it keeps sending a snapshot that the receiver discards, until it restarts.
+A flipped bit in the leader's memory does not change its incremental digest, so it [kept sending a snapshot](leader-repeats-corrupt-snapshot.md) that the receiver discarded.
 
 **Tests.** `DivergedMemberTest`, three tests of snapshots in `VerifiedDatabaseTest`, and the mutants `diverged-marker` and `snapshot-approval`.
 
@@ -59,3 +59,12 @@ The operator starts it, or empties its directory. `copiesUnconfirmedTreeOnlyAfte
 The lagging member waited up to 1 s for an approval with the diverged leader's snapshot in its socket buffer. Within that second the leader was stopped and restarted with an empty disk,
 which left too few trees to compare and so approved the buffered snapshot. A wait of 8 s reproduced it, once the third member had stopped earlier.
 The approval is now sampled before each connection, and a member that had to wait reconnects. Counting the sender as a tree was rejected: the two other reasons for an approval have the same race.
+`samplesSnapshotApprovalBeforeEachConnection` covers that without timing: its approval arrives just before the first snapshot is read. The mutant is `snapshot-approval-sampling`.
+
+## A lagging and an absent member
+
+**Failed attempt.** Before the first commit, the leader sent its log files instead of a snapshot if their zxids were consecutive, which rules out a gap. The lagging member's own tree then checked each digest.
+It detected a diverged log in a new test, but `servesAfterUpgradeWithOneLaggingAndOneAbsentMember` still formed no quorum in 60 s.
+
+**Wrong guess.** The refused snapshot is not what stops that pair. Both have restarted, and [wait for the absent member](../decisions/absent-replicas.md) before any election, as after every restart. The test now asserts that.
+The catch-up would help only if the third member fails between that check and the first commit, or cannot load its data. It also excludes every real divergence, which has a new epoch or a gap. It was reverted.

@@ -11,7 +11,9 @@ An empty disk takes it with its first disk epochs. A directory of 0.1.0 or 0.2.0
 
 **Cost.** The first start after the upgrade loads the data twice.
 
-**Remains.** The other members count the rejected one as absent, so they wait for it if they restart before they have pinned their quorum. An empty disk that first hears
-from a foreign member takes its identity, and must be emptied again. Disks that 0.2.0 has already marked as old stay so.
+**Remains.** The other members count the rejected one as absent, so they wait for it if they restart before they have pinned their quorum. Disks that 0.2.0 has already marked as old stay so.
+
+**An empty disk that first heard from a foreign member** took its identity, and had to be emptied again. It now discards what its peers have reported if it has never been admitted, and a majority rejects it.
+It has not voted, so that equals the manual remedy. The cluster id of any data on that disk still applies. `ForeignDirectoryTest#admitsEmptyDiskThatFirstHeardFromForeignMember` covers it.
 
 **Test.** `ForeignDirectoryTest`, for new directories and for those without the new fields.

@@ -13,5 +13,7 @@ both followers then rejoined it without end, each on the other's report. The ele
 **Cost.** A stall of over 10 s on a leader now causes an election.
 
 **Remains.** The others pin their quorum after 60 s. One that restarts earlier [waits for the hung member](../decisions/absent-replicas.md), as for any absent one.
+The hung member cannot serve as its witness, because it cannot store the new incarnation. An earlier pin would only shorten the window to the 10 s of the detection, and was not tried.
+`CoordinatorDiskFaultTest#servesAfterRestartBesideMemberWhoseDiskHangs` is the expected failure.
 
 **Test.** `CoordinatorDiskFaultTest#deposesALeaderWhoseDiskHangs`.

@@ -19,12 +19,14 @@ That costs two more `stat` calls at most per replacement, and can leave a `.tmp`
 
 **What remains.** A mount at that moment can still misdirect one write in `zookeeper`, whose files ZooKeeper opens by path. That is at worst one corrupt disk, which the fault model covers.
 With a mount before each of one member's first six such writes, the ensemble restarted with its records. The same moment on several members was not run.
-For an epoch file the window is a whole fsync, because ZooKeeper deletes the target of a failed rename. No fix was tried: its writer is private.
-`LateMountTest.changesNoDiskThatIsMountedDuringElection` is the expected failure.
+For an epoch file the window was a whole fsync, because ZooKeeper deletes the target of a failed rename. `GuardedPeer` now writes those files itself, as it does `generations`, and overrides their getters.
+`LateMountTest.changesNoDiskThatIsMountedDuringElection` was the expected failure. That costs no further sync.
+The window between a check and the opening of a new log or temporary snapshot file remains: `LateMountTest.changesNoDiskThatIsMountedAtCreationOfLogFile` is the expected failure.
+A path through an open directory descriptor was rejected by reasoning: it needs `/proc`, and would not follow a disk that is reattached.
 
 That write is the likely cause of one failure of `changesNoDiskThatIsMountedBetweenCheckAndWrite` on busy CPUs, whose first mount could start an election before its last.
 Its output was not kept, and 21 runs with slow fsyncs did not repeat it. Its three mounts are now simultaneous.
-An independent model tester judged that it covers fewer cases, so the expected failure also requires that the records survive.
+An independent model tester judged that it covers fewer cases, so both of those tests also require that the records survive.
 
 **Tests.** `LateMountTest.changesNoDiskThatIsMountedAfterTheStart` and `ForeignDirectoryTest.retiresNoDataOfAnotherCluster` failed without their checks. The tester's script now reads 1,000 of 1,000 rows.
 In its rolling variant, the restarted coordinators stay unready until the last one has restarted, and all rows are read then.

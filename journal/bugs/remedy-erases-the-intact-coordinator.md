@@ -7,4 +7,9 @@ Its message and the manual said to empty the one with wrong records, "or else an
 
 **Fix.** The message and the manual now require a copy of all directories first, and a check of the result before that copy is deleted. The protocol is unchanged, so there is no cost.
 
-**What remains.** If the intact member's disk is lost, the diverged tree replaces that of the lagging member. `DivergedMemberTest#keepsRecordsOfLaggingMemberIfOnlyOtherTreeHasDiverged` is the expected failure.
+**What remains.** If the intact member's disk is lost, the diverged tree replaces that of the lagging member.
+That is [undecidable](diverged-coordinator-keeps-its-data.md#trees-that-diverged-under-an-earlier-release), so `DivergedMemberTest#servesRecordsOfLaggingMemberIfOnlyOtherTreeHasDiverged` is an expected failure.
+
+**The replaced records are kept.** A later purge used to delete them. Before it takes a snapshot that only a lack of other trees approves, a member now copies its data to `zookeeper.unconfirmed`, which nothing deletes.
+That costs one copy of its data, once. Without the space for it, the member does not join. The copy lags, so file servers count it as older coordinators, and it does not bring back files that a master has deleted.
+`#keepsRecordsOfLaggingMemberIfOnlyOtherTreeHasDiverged` starts an ensemble from the copy, and has the mutant `unconfirmed-data-copy`.

@@ -32,8 +32,7 @@ A later partition gave two leaders with different logs. The manual at first put 
 **Rejected.** A server id per disk would need a restart of every member's ZooKeeper at each replacement. A higher disk epoch alone would race with ZooKeeper's connections.
 
 **Cost.** 60 bytes per connection to a leader, and two fields in `generations`. The header uses ZooKeeper's field `authLearner` through reflection.
-If a renewal was stored only by an absent peer and the disk is then lost again, that peer's return can supersede the member, which then needs a restart.
-`DuplicateMemberTest#keepsReplacementAfterReturnOfPeerWithLostRenewal` is the expected failure. The wait for earlier connections at first [had no bound](replacement-waits-for-dead-connection.md).
+A renewal that only an absent peer had stored [could supersede the next one](returning-peer-supersedes-replacement.md). The wait for earlier connections at first [had no bound](replacement-waits-for-dead-connection.md).
 
 **Tests.** `DuplicateMemberTest`, with the mutants `superseded-*`. On real processes whose status exchange was blocked, so that the old one could learn nothing, there were two leaders before the fix, and one after it.
 

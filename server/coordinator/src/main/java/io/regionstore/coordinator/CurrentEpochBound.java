@@ -1,8 +1,6 @@
 package io.regionstore.coordinator;
 
-import io.regionstore.runtime.DurableFiles;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
@@ -13,13 +11,8 @@ import org.apache.zookeeper.server.quorum.QuorumPeer;
  * rollback, which {@link LeaderApproval} covers. Calls block.
  */
 record CurrentEpochBound(Path directory) {
-  private static final String FILE_NAME = "currentEpoch.max";
-
-  /** Must precede ZooKeeper's write of {@code epoch}. */
-  void storeBound(long epoch) throws IOException {
-    DurableFiles.replaceFile(
-        directory.resolve(FILE_NAME), Long.toString(epoch).getBytes(StandardCharsets.US_ASCII));
-  }
+  /** Each epoch is written to this file before {@code currentEpoch}. */
+  static final String FILE_NAME = "currentEpoch.max";
 
   /** A directory of release 0.2.0 or earlier has no bound until its first election. */
   void checkEpoch() throws IncompleteLogException {

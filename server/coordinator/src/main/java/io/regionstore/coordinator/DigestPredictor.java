@@ -145,7 +145,7 @@ final class DigestPredictor {
   }
 
   /** ZooKeeper exposes its digest function only through a map of znodes. */
-  private static long computeDigest(String path, @Nullable DataNode node) {
+  static long computeDigest(String path, @Nullable DataNode node) {
     var nodes = new NodeHashMapImpl(new DigestCalculator());
     if (node != null) {
       nodes.put(path, node);

@@ -138,6 +138,24 @@ final class DiskEpochFile {
     return EnsembleIdentities.hasIdentity(getKnownDiskEpochs());
   }
 
+  /** Returns whether the identity is from a peer, and this disk has never been admitted. */
+  boolean hasUnusedIdentity() {
+    return hasIdentity() && getDiskEpoch() == 0;
+  }
+
+  /** Removes all that peers have reported. {@code clusterId} is that of this disk's data, or 0. */
+  CompletableFuture<Void> discardUnusedIdentity(long clusterId) {
+    return updateRecord(
+        builder -> {
+          int memberCount = builder.getKnownDiskEpochsCount();
+          builder
+              .clearKnownDiskEpochs()
+              .addAllKnownDiskEpochs(Collections.nCopies(memberCount, 0L))
+              .clearKnownIncarnations()
+              .setIdentity(EnsembleIdentity.newBuilder().setClusterId(clusterId));
+        });
+  }
+
   long getDiskEpoch() {
     return record.getDiskEpoch();
   }
@@ -262,14 +280,24 @@ final class DiskEpochFile {
             builder.getIdentityBuilder().setEnsembleId(environment.getRandom().nextLong());
           }
           if (!isDiskOld()) {
-            startIncarnation(builder);
+            startIncarnation(builder, getKnownStartCount() + 1);
           }
         });
   }
 
-  /** Makes an old disk current. Its ZooKeeper data must have been retired. */
+  /**
+   * Makes an old disk current. Its ZooKeeper data must have been retired.
+   *
+   * <p>An absent peer may have stored a start or renewal of the lost disk that no other peer knows.
+   * Its return would supersede a lower incarnation. So a renewal skips one start, and passes the
+   * peers' mean disk epoch, which has risen since any earlier renewal.
+   */
   CompletableFuture<Void> renewDisk() {
-    return updateRecord(builder -> startIncarnation(builder.clearSyncedZxid()));
+    return updateRecord(
+        builder ->
+            startIncarnation(
+                builder.clearSyncedZxid(),
+                Math.max(getKnownStartCount() + 2, computeMeanPeerDiskEpoch())));
   }
 
   /** Rejects further updates, and completes when the earlier ones have ended. */
@@ -313,14 +341,25 @@ final class DiskEpochFile {
     }
   }
 
-  private void startIncarnation(DiskEpochRecord.Builder builder) {
+  private long getKnownStartCount() {
+    return record.getKnownIncarnationsOrDefault(record.getMemberIndex(), 0) >>> Integer.SIZE;
+  }
+
+  /** Omits the steps of declarations, and leaves half of the start counts for later starts. */
+  private long computeMeanPeerDiskEpoch() {
+    return (long)
+        ensemble.listPeerIndexes().stream()
+            .mapToLong(index -> record.getKnownDiskEpochs(index) % (LOST_DISK_EPOCH_STEP / 4))
+            .average()
+            .orElse(0);
+  }
+
+  private void startIncarnation(DiskEpochRecord.Builder builder, long startCount) {
     passKnownDiskEpoch(builder);
     int ownIndex = builder.getMemberIndex();
-    long startCount = builder.getKnownIncarnationsOrDefault(ownIndex, 0) >>> Integer.SIZE;
     // The random bits order the concurrent starts of two processes with one address.
     long incarnation =
-        ((startCount + 1) << Integer.SIZE)
-            | Integer.toUnsignedLong(environment.getRandom().nextInt());
+        (startCount << Integer.SIZE) | Integer.toUnsignedLong(environment.getRandom().nextInt());
     builder.setIncarnation(incarnation).putKnownIncarnations(ownIndex, incarnation);
   }
 

@@ -116,7 +116,13 @@ final class DiskGuard {
     this.pin = new QuorumPin(ensemble, zooKeeper, diskEpochs, peers);
     this.evidence = new RestartEvidence(ensemble, diskEpochs, peers, pin, leaderApproval);
     this.retirementEvidence = new RetirementEvidence(ensemble, zooKeeper, peers);
-    this.snapshotApproval = new SnapshotApproval(ensemble, diskEpochs, peers, retirementEvidence);
+    this.snapshotApproval =
+        new SnapshotApproval(
+            ensemble,
+            diskEpochs,
+            peers,
+            retirementEvidence,
+            zooKeeper.getUnconfirmedDataCopy()::createCopy);
     this.divergenceMarker = zooKeeper.getDivergenceMarker();
     this.fence = new IncarnationFence(diskEpochs::getRecord);
     this.monitor = monitor;
@@ -202,7 +208,8 @@ final class DiskGuard {
   }
 
   private CompletableFuture<Void> attemptPurge() {
-    return Futures.awaitEnd(DiskTasks.runOnDisk(environment, zooKeeper::purgeSnapshots));
+    return Futures.awaitEnd(
+        DiskTasks.runOnDisk(environment, zooKeeper::purgeSnapshotsAfterFailure));
   }
 
   private @Nullable Void finishStep(@Nullable Throwable failure) {
@@ -220,6 +227,9 @@ final class DiskGuard {
   private CompletableFuture<Void> advancePhase() {
     if (wasDiskCurrent && diskEpochs.isSuperseded()) {
       return leaveEnsemble();
+    }
+    if (diskEpochs.hasUnusedIdentity() && peers.isRejectedByMajority()) {
+      return discardIdentity();
     }
     if (diskEpochs.isDiskOld() && phase != Phase.AWAITING_QUORUM) {
       LOGGER.warn(
@@ -279,6 +289,20 @@ final class DiskGuard {
     LOGGER.error("ZooKeeper has failed, and is restarted");
     isLoadRetryable = failure instanceof IncompleteLogException;
     return stopZooKeeper(isLoadRetryable ? Phase.AWAITING_QUORUM : Phase.RECOVERING);
+  }
+
+  /**
+   * An empty disk takes the identity of the first peer that it hears from, which may have run on
+   * another cluster's directory. This member has never voted, so its disk may count as empty again.
+   */
+  private CompletableFuture<Void> discardIdentity() {
+    return DiskTasks.supplyOnDisk(environment, zooKeeper::readClusterId)
+        .thenCompose(diskEpochs::discardUnusedIdentity)
+        .thenRun(
+            () -> {
+              peers.discardResponses();
+              enterPhase(Phase.CHECKING);
+            });
   }
 
   private CompletableFuture<Void> leaveEnsemble() {

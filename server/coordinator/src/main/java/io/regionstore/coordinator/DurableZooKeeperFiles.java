@@ -1,5 +1,6 @@
 package io.regionstore.coordinator;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import io.regionstore.coordination.DiskTasks.DiskTask;
@@ -128,14 +129,17 @@ final class DurableZooKeeperFiles extends FileTxnSnapLog {
     }
   }
 
-  /** ZooKeeper renames its epoch files in {@code write}, and does not sync their directory. */
-  void writeEpochFile(DiskTask write) throws IOException {
+  /**
+   * Replaces ZooKeeper's own write, which syncs no directory, and overwrites or deletes the file of
+   * a disk that is mounted meanwhile.
+   */
+  void writeEpochFile(String name, long epoch) throws IOException {
+    byte[] content = Long.toString(epoch).getBytes(US_ASCII);
     runLogOperation(
         Operation.WRITE,
-        () -> {
-          write.run();
-          DurableFiles.syncDirectory(directory.path());
-        });
+        () ->
+            DurableFiles.replaceFile(
+                directory.path().resolve(name), content, monitor::checkDirectory));
   }
 
   /** After a log truncation, a snapshot is the only copy of some transactions. */

@@ -85,6 +85,9 @@ final class EmbeddedZooKeeper {
   private static final int LISTEN_BACKLOG = 1024;
   private static final int RETAINED_SNAPSHOT_COUNT = 5;
 
+  /** ZooKeeper's purge accepts no lower value. */
+  private static final int MIN_RETAINED_SNAPSHOT_COUNT = 3;
+
   private final Ensemble ensemble;
   private final Ensemble listenEnsemble;
   private final Path directory;
@@ -156,6 +159,10 @@ final class EmbeddedZooKeeper {
 
   DivergenceMarker getDivergenceMarker() {
     return new DivergenceMarker(directory.resolve("diverged"), monitor);
+  }
+
+  UnconfirmedDataCopy getUnconfirmedDataCopy() {
+    return new UnconfirmedDataCopy(directory, monitor);
   }
 
   /** Returns -1 if the member is stopped. */
@@ -333,11 +340,20 @@ final class EmbeddedZooKeeper {
   }
 
   /** Deletes old snapshots, and the transaction logs that only they need. */
-  synchronized void purgeSnapshots() throws IOException {
+  void purgeSnapshots() throws IOException {
+    retainSnapshots(RETAINED_SNAPSHOT_COUNT);
+  }
+
+  /** As {@link #purgeSnapshots}, for a disk that may be full. */
+  void purgeSnapshotsAfterFailure() throws IOException {
+    retainSnapshots(MIN_RETAINED_SNAPSHOT_COUNT);
+  }
+
+  private synchronized void retainSnapshots(int snapshotCount) throws IOException {
     monitor.checkDirectory();
     // A purge would create the directory, which retireData would then move over the retired data.
     if (Files.exists(directory)) {
-      PurgeTxnLog.purge(directory.toFile(), directory.toFile(), RETAINED_SNAPSHOT_COUNT);
+      PurgeTxnLog.purge(directory.toFile(), directory.toFile(), snapshotCount);
     }
   }
 

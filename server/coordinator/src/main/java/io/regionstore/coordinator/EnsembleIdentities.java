@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the disk epochs of different clusters apart. A disk gets its {@link EnsembleIdentity}
- * together with the first disk epoch that it stores, and never takes one from a peer afterwards.
+ * together with the first disk epoch that it stores. Once it has a disk epoch of its own, it never
+ * takes another identity.
  */
 final class EnsembleIdentities {
   private static final Logger LOGGER = LoggerFactory.getLogger(EnsembleIdentities.class);

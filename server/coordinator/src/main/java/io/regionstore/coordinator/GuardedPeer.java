@@ -69,6 +69,10 @@ final class GuardedPeer extends QuorumPeer {
   /** The epoch of this member's quorum. It is -1 before the member accepts another epoch. */
   private volatile long servingEpoch = -1;
 
+  /** The values that this object has stored, or -1. ZooKeeper caches those that it has read. */
+  private volatile long storedCurrentEpoch = -1;
+
+  private volatile long storedAcceptedEpoch = -1;
   private volatile long servingStartNanos;
   private volatile boolean hasResigned;
   private volatile Runnable servingListener = () -> {};
@@ -382,16 +386,25 @@ final class GuardedPeer extends QuorumPeer {
   /** Every leader and follower calls this before it serves, so none does after a failure. */
   @Override
   public void setCurrentEpoch(long epoch) throws IOException {
-    files.writeEpochFile(
-        () -> {
-          new CurrentEpochBound(files.getSnapDir().toPath()).storeBound(epoch);
-          super.setCurrentEpoch(epoch);
-        });
+    files.writeEpochFile(CurrentEpochBound.FILE_NAME, epoch);
+    files.writeEpochFile(CURRENT_EPOCH_FILENAME, epoch);
+    storedCurrentEpoch = epoch;
+  }
+
+  @Override
+  public long getCurrentEpoch() throws IOException {
+    return storedCurrentEpoch < 0 ? super.getCurrentEpoch() : storedCurrentEpoch;
   }
 
   @Override
   public void setAcceptedEpoch(long epoch) throws IOException {
-    files.writeEpochFile(() -> super.setAcceptedEpoch(epoch));
+    files.writeEpochFile(ACCEPTED_EPOCH_FILENAME, epoch);
+    storedAcceptedEpoch = epoch;
+  }
+
+  @Override
+  public long getAcceptedEpoch() throws IOException {
+    return storedAcceptedEpoch < 0 ? super.getAcceptedEpoch() : storedAcceptedEpoch;
   }
 
   @Override

@@ -32,6 +32,11 @@ final class LeaderApproval {
     latestByMemberIndex.put(memberIndex, position);
   }
 
+  void clearPositions() {
+    lowestByMemberIndex.clear();
+    latestByMemberIndex.clear();
+  }
+
   long countMembers(IntPredicate isCounted) {
     return lowestByMemberIndex.keySet().stream().filter(isCounted::test).count();
   }

@@ -151,6 +151,21 @@ final class PeerExchange {
     return failure != null && StoreException.getCode(failure) == ErrorCode.INVALID_ARGUMENT;
   }
 
+  /** Returns whether a majority of all members runs, and has a conflict with this one. */
+  boolean isRejectedByMajority() {
+    return peers.stream().filter(peer -> hasConflict(peer.index)).count()
+        > ensemble.getQuorumPeerCount();
+  }
+
+  /** Makes every peer count as one that has not been called. */
+  void discardResponses() {
+    for (Peer peer : peers) {
+      peer.status = null;
+      peer.failure = null;
+    }
+    leaderApproval.clearPositions();
+  }
+
   /** Returns whether a call to each peer has ended, and the last one found no conflict. */
   boolean isConflictRuledOut() {
     return peers.stream()

@@ -14,7 +14,8 @@ import java.util.function.Predicate;
  * <p>A tree that diverged under release 0.3.0 or earlier can pass its own verification, and a copy
  * of it would form a majority with its holder. A commit under a later release confirms a tree,
  * because a quorum has compared its digest. Until then, a snapshot needs a majority of equal trees,
- * unless empty disks and declarations of loss have left too few trees for one.
+ * unless empty disks and declarations of loss have left too few trees for one. The replaced data is
+ * then kept in an {@link UnconfirmedDataCopy}.
  *
  * <p>Confined to the event loop, except for {@link #createCheck}.
  */
@@ -27,33 +28,48 @@ final class SnapshotApproval {
           + " have the only intact records: stop the cluster, copy every directory of every"
           + " process, and follow \"When a coordinator's records differ\" in the operations guide";
 
+  private enum Approval {
+    NONE,
+    /** Too few trees are left for a majority. */
+    UNCONFIRMED,
+    CONFIRMED
+  }
+
   private final Ensemble ensemble;
   private final DiskEpochFile diskEpochs;
   private final PeerExchange peers;
   private final RetirementEvidence retirementEvidence;
-  private volatile boolean isApproved;
+  private final DiskTask dataCopier;
+  private volatile Approval approval = Approval.NONE;
   private volatile boolean hasRefused;
 
   SnapshotApproval(
       Ensemble ensemble,
       DiskEpochFile diskEpochs,
       PeerExchange peers,
-      RetirementEvidence retirementEvidence) {
+      RetirementEvidence retirementEvidence,
+      DiskTask dataCopier) {
     this.ensemble = ensemble;
     this.diskEpochs = diskEpochs;
     this.peers = peers;
     this.retirementEvidence = retirementEvidence;
+    this.dataCopier = dataCopier;
   }
 
   /** {@code hasVerifiedCommit} is this member's value of that field of {@link MemberStatus}. */
   void updateApproval(boolean hasVerifiedCommit) {
-    isApproved =
+    boolean isConfirmed =
         hasVerifiedCommit
             || ensemble.listPeerIndexes().stream()
                 .anyMatch(index -> hasReported(index, MemberStatus::getHasVerifiedCommit))
-            || countPeerTrees() <= ensemble.getQuorumPeerCount()
             || retirementEvidence.isTreeConfirmedByMajority();
-    if (isApproved) {
+    if (isConfirmed) {
+      approval = Approval.CONFIRMED;
+    } else {
+      approval =
+          countPeerTrees() <= ensemble.getQuorumPeerCount() ? Approval.UNCONFIRMED : Approval.NONE;
+    }
+    if (approval != Approval.NONE) {
       hasRefused = false;
     }
   }
@@ -63,12 +79,16 @@ final class SnapshotApproval {
    * that follow it: an earlier snapshot may come from the disk whose removal caused the approval.
    */
   DiskTask createCheck() {
-    return isApproved ? () -> {} : this::refuseSnapshot;
+    return switch (approval) {
+      case NONE -> this::refuseSnapshot;
+      case UNCONFIRMED -> dataCopier;
+      case CONFIRMED -> () -> {};
+    };
   }
 
   /** Keeps the connection, and so the leader's term, while the other followers synchronize. */
   private void refuseSnapshot() throws IOException {
-    for (int count = 0; !isApproved; count++) {
+    for (int count = 0; approval == Approval.NONE; count++) {
       if (count == MAX_POLL_COUNT) {
         hasRefused = true;
         throw new IOException("this coordinator joins no quorum: " + REFUSAL_REASON);

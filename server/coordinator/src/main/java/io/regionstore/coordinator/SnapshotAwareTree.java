@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.apache.jute.OutputArchive;
 import org.apache.jute.Record;
+import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.txn.TxnDigest;
 import org.apache.zookeeper.txn.TxnHeader;
@@ -145,6 +147,29 @@ final class SnapshotAwareTree extends DataTree {
     }
     expectedDigest = getTreeDigest();
     return true;
+  }
+
+  /**
+   * The tree's digest is updated incrementally, so it misses a znode that faulty memory has
+   * changed. Every reader would reject the snapshot, and this member would keep sending it.
+   */
+  @Override
+  public void serializeNodeData(OutputArchive output, String path, DataNode copy)
+      throws IOException {
+    DataNode node = getNode(path);
+    if (node != null && !matchesCachedDigest(path, node)) {
+      throw reportMismatch(new DigestMismatchException(lastProcessedZxid));
+    }
+    super.serializeNodeData(output, path, copy);
+  }
+
+  /** ZooKeeper changes a znode and its cached digest under the znode's lock. */
+  private static boolean matchesCachedDigest(String path, DataNode node) {
+    synchronized (node) {
+      return !node.isDigestCached()
+          || node.getDigest()
+              == DigestPredictor.computeDigest(path, new DataNode(node.getData(), 0L, node.stat));
+    }
   }
 
   private UncheckedIOException reportMismatch(IOException mismatch) {

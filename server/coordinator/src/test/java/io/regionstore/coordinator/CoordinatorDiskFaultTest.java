@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.util.ZxidUtils;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -127,6 +128,69 @@ class CoordinatorDiskFaultTest extends EnsembleFixture {
 
     await().atMost(Duration.ofSeconds(60)).until(() -> Files.notExists(oldestSnapshot));
     assertRecovered("/later");
+  }
+
+  @Test
+  void servesOnDiskThatIsTooSmallForFiveSnapshots() throws IOException {
+    limitSnapshotCountOfMemberTwo(3);
+
+    assertRecovered("/later");
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void servesOnDiskThatIsTooSmallForThreeSnapshots() throws IOException {
+    limitSnapshotCountOfMemberTwo(2);
+
+    await().atMost(Duration.ofSeconds(60)).until(() -> countSnapshots(2) == 3);
+    assertNotServing(2);
+  }
+
+  /** Restarts the member with five snapshots. Its writes fail while it has too many. */
+  private void limitSnapshotCountOfMemberTwo(int maxSnapshotCount) throws IOException {
+    formEnsembleWithRecord();
+    ensemble.stopMembers(2);
+    Path directory = getZooKeeperDirectory(2);
+    for (int zxid = 1; zxid < 5; zxid++) {
+      Files.copy(directory.resolve("snapshot.0"), directory.resolve("snapshot." + zxid));
+    }
+    ensemble.setDiskHook(
+        2,
+        _ -> {
+          if (countSnapshots(2) > maxSnapshotCount) {
+            throw new IOException("No space left on device");
+          }
+        });
+    ensemble.startMembers(2);
+    createRecord("/later");
+  }
+
+  private int countSnapshots(int index) {
+    return getZooKeeperDirectory(index)
+        .toFile()
+        .list((_, name) -> name.startsWith("snapshot."))
+        .length;
+  }
+
+  /** The restarted member cannot rule out a rollback of its disk without the hung one. */
+  @Test
+  @Tag("expected-failure")
+  void servesAfterRestartBesideMemberWhoseDiskHangs() {
+    ensemble.setPinningEnabled(false);
+    formEnsembleWithRecord();
+    var diskRecovery = new CompletableFuture<Void>();
+    ensemble.setDiskHook(2, _ -> diskRecovery.join());
+    try {
+      ensemble.waitUntilUnready(2, "a write to its disk has not returned");
+      ensemble.stopMembers(0);
+      ensemble.startMembers(0);
+
+      ensemble.waitUntilAwaiting(0, "member-2");
+      assertNotServing(0);
+    } finally {
+      diskRecovery.complete(null);
+    }
+    assertRecovered("/record");
   }
 
   @Test

@@ -2,15 +2,21 @@ package io.regionstore.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.regionstore.coordination.CoordinatorMessages.DiskEpochRecord;
 import io.regionstore.coordination.CoordinatorSettings;
+import io.regionstore.coordination.DiskTasks.DiskTask;
 import io.regionstore.runtime.StoreException;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooDefs.OpCode;
@@ -18,6 +24,7 @@ import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.QuorumPeer.ZabState;
 import org.apache.zookeeper.txn.CreateSessionTxn;
 import org.apache.zookeeper.txn.DeleteTxn;
 import org.apache.zookeeper.txn.TxnDigest;
@@ -73,6 +80,20 @@ class DivergedMemberTest extends EnsembleFixture {
     createRecord("/last");
 
     assertRecovered("/record");
+  }
+
+  @Test
+  void reloadsLeaderWhoseZnodeHasFlippedBit() {
+    int leaderIndex = ensemble.findLeader();
+    int joiningIndex = (leaderIndex + 2) % 3;
+    stopAndExclude(joiningIndex);
+    exceedProposalCache();
+    ensemble.getTree(leaderIndex).getNode("/record").getData()[0] ^= 2;
+
+    ensemble.startMembers(joiningIndex);
+
+    assertRecovered("/record");
+    assertThat(ensemble.getTree(leaderIndex).getNode("/record").getData()).containsExactly(1);
   }
 
   @Test
@@ -167,10 +188,34 @@ class DivergedMemberTest extends EnsembleFixture {
     assertRecoveredWithoutMemberTwo();
   }
 
+  @Test
+  void keepsRecordsOfLaggingMemberIfOnlyOtherTreeHasDiverged() throws IOException {
+    startDivergedLeaderBesideLaggingMemberAndEmptyDisk();
+
+    ensemble.stopMembers(0, 1, 2);
+    Path copy = ensemble.getDirectory(0).resolve("zookeeper.unconfirmed");
+    for (int index = 0; index < 3; index++) {
+      Path dataDirectory = ensemble.getDirectory(index).resolve("zookeeper");
+      PathUtils.deleteDirectory(dataDirectory);
+      PathUtils.copyDirectory(copy, dataDirectory);
+      Files.delete(ensemble.getDirectory(index).resolve(DiskEpochFile.FILE_NAME));
+    }
+    ensemble.replaceClient();
+    formEnsemble();
+
+    assertRecovered("/record");
+  }
+
   /** Two disks do not show which of them has diverged. */
   @Test
   @Tag("expected-failure")
-  void keepsRecordsOfLaggingMemberIfOnlyOtherTreeHasDiverged() throws IOException {
+  void servesRecordsOfLaggingMemberIfOnlyOtherTreeHasDiverged() throws IOException {
+    startDivergedLeaderBesideLaggingMemberAndEmptyDisk();
+
+    assertThat(ensemble.hasRecord(0, "/record")).isFalse();
+  }
+
+  private void startDivergedLeaderBesideLaggingMemberAndEmptyDisk() throws IOException {
     stopBeforeUpgradeWithLaggingMember();
     try (var divergedDisk = new StoppedDisk(2)) {
       divergedDisk.saveSnapshotWithoutRecord();
@@ -181,7 +226,6 @@ class DivergedMemberTest extends EnsembleFixture {
     ensemble.startMembers(0, 2, 1);
 
     assertRecovered("/later-0");
-    assertThat(ensemble.hasRecord(0, "/record")).isFalse();
   }
 
   /** Under release 0.2.0, an intact follower logged the digests of a diverged leader. */
@@ -211,6 +255,7 @@ class DivergedMemberTest extends EnsembleFixture {
     assertRecovered("/later-0");
   }
 
+  /** Neither restarted member can rule out a rollback of its disk without the absent one. */
   @Test
   @Tag("expected-failure")
   void servesAfterUpgradeWithOneLaggingAndOneAbsentMember() throws IOException {
@@ -218,7 +263,43 @@ class DivergedMemberTest extends EnsembleFixture {
 
     ensemble.startMembers(0, 2);
 
+    ensemble.waitUntilAwaiting(0, "member-1");
+    ensemble.waitUntilAwaiting(2, "member-1");
     assertNotServing(0, 2);
+  }
+
+  /**
+   * An approval that is sampled during a connection could follow the removal of the sender's disk.
+   */
+  @Test
+  void samplesSnapshotApprovalBeforeEachConnection() throws IOException {
+    ensemble.setPinningEnabled(false);
+    ensemble.stopMembers(0, 1, 2);
+    formEnsemble();
+    ensemble.stopMembers(0);
+    exceedProposalCache();
+    var refusalCount = new AtomicInteger();
+    Supplier<DiskTask> checkFactory =
+        () -> {
+          // The approval arrives during the first connection, just before its snapshot is read.
+          boolean isApproved =
+              refusalCount.get() > 0
+                  || (Thread.currentThread() instanceof GuardedPeer peer
+                      && peer.getZabState() == ZabState.SYNCHRONIZATION);
+          return () -> {
+            if (!isApproved) {
+              refusalCount.incrementAndGet();
+              throw new IOException("the snapshot precedes its approval");
+            }
+          };
+        };
+
+    ensemble.runMemberWithSnapshotChecks(
+        0,
+        checkFactory,
+        () -> await().atMost(Duration.ofSeconds(60)).until(() -> ensemble.isServing(0)));
+
+    assertThat(refusalCount).hasValue(1);
   }
 
   @Test

@@ -2,7 +2,6 @@ package io.regionstore.coordinator;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.regionstore.coordination.CoordinatorMessages.DiskEpochRecord;
@@ -20,13 +19,15 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.apache.jute.BinaryInputArchive;
 import org.apache.jute.BinaryOutputArchive;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.QuorumPacket;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Two processes of member 2 with one address. The old one runs without its guard, as it does when
@@ -277,22 +278,33 @@ class DuplicateMemberTest extends EnsembleFixture {
     assertThat(ensemble.readDiskEpochs(2).getDiskEpoch()).isGreaterThan(copyDiskEpoch);
   }
 
-  /** See journal/bugs/replaced-coordinator-votes-beside-its-replacement.md. */
-  @Test
-  @Tag("expected-failure")
-  void keepsReplacementAfterReturnOfPeerWithLostRenewal() throws IOException {
+  /**
+   * Only member 0 has stored the last incarnation of the lost disk, which has the highest random
+   * bits.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsReplacementAfterReturnOfPeerWithLostRenewal(boolean isRenewal) throws IOException {
     saveAndStopMemberTwoOfFive();
     ensemble.stopMembers(0);
-    long startCount = ensemble.readDiskEpochs(2).getIncarnation() >>> Integer.SIZE;
-    long maxFirstIncarnation = ((startCount + 2) << Integer.SIZE) - 1;
-    ensemble.updateDiskEpochs(0, record -> record.putKnownIncarnations(2, maxFirstIncarnation));
+    ensemble.updateDiskEpochFile(
+        2, isRenewal ? DiskEpochFile::renewDisk : DiskEpochFile::admitDisk);
+    long lostIncarnation = ensemble.readDiskEpochs(2).getIncarnation() | 0xffff_ffffL;
+    ensemble.updateDiskEpochs(0, record -> record.putKnownIncarnations(2, lostIncarnation));
+    if (isRenewal) {
+      long minDiskEpochSum = 4 * ((lostIncarnation >>> Integer.SIZE) + 1);
+      ensemble.waitUntilStored(
+          1,
+          record ->
+              IntStream.of(0, 1, 3, 4).mapToLong(record::getKnownDiskEpochs).sum()
+                  >= minDiskEpochSum);
+    }
     replaceDiskTwo();
 
     ensemble.startMembers(0);
 
-    ensemble.waitUntilUnready(2, "another process with its address has replaced it");
-    assertThatThrownBy(() -> assertThat(ensemble.isServing(2)).isTrue())
-        .isInstanceOf(AssertionError.class);
+    ensemble.waitUntilStored(0, record -> record.getKnownIncarnationsOrThrow(2) > lostIncarnation);
+    ensemble.waitUntilAllServe();
   }
 
   private void pinQuorumWithoutMemberOne() throws IOException {

@@ -1,11 +1,13 @@
 package io.regionstore.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.regionstore.coordination.CoordinatorMessages.DiskEpochRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
@@ -36,6 +38,28 @@ class ForeignDirectoryTest extends EnsembleFixture {
     ensemble.stopMembers(2);
     ensemble.restoreDisk(2);
     ensemble.startMembers(2);
+    assertRecovered("/record");
+  }
+
+  @Test
+  void admitsEmptyDiskThatFirstHeardFromForeignMember(@TempDir Path foreignRoot)
+      throws IOException {
+    Path foreignDirectory = createForeignDirectory(foreignRoot, /* isOldRelease= */ false);
+    createCluster(ensemble, /* isOldRelease= */ false);
+    ensemble.wipeDisk(1);
+    ensemble.saveDisk(2);
+    ensemble.wipeDisk(2);
+    Files.move(foreignDirectory, ensemble.getDirectory(2));
+    ensemble.startMembers(1, 2);
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .ignoreExceptions()
+        .until(() -> ensemble.readDiskEpochs(1).getKnownDiskEpochs(0) == FOREIGN_DISK_EPOCH);
+
+    ensemble.stopMembers(2);
+    ensemble.restoreDisk(2);
+    ensemble.startMembers(0, 2);
+
     assertRecovered("/record");
   }
 

@@ -1,22 +1,21 @@
 package io.regionstore.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Phaser;
 import java.util.stream.Stream;
 import org.apache.zookeeper.server.ZooKeeperThread;
-import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rename of a running member's data directory has the effect of a mount, and needs no root. */
 class LateMountTest extends EnsembleFixture {
@@ -58,33 +57,56 @@ class LateMountTest extends EnsembleFixture {
     assertDisksAreUnchanged(expectedContents);
   }
 
-  @Test
-  @Tag("expected-failure")
-  void changesNoDiskThatIsMountedDuringElection() throws IOException {
-    var _ = restartOnMountPoints();
-    Path epochFile = Path.of("zookeeper/version-2", QuorumPeer.ACCEPTED_EPOCH_FILENAME);
-    FileTime expectedTime = Files.getLastModifiedTime(getSiblingPath(2, "disk").resolve(epochFile));
-    ensemble.setDiskHook(
-        2,
-        _ -> {
-          if (Stream.of(Thread.currentThread().getStackTrace())
-              .anyMatch(frame -> frame.getMethodName().equals("setAcceptedEpoch"))) {
-            ensemble.setDiskHook(2, DiskHook.NONE);
-            exchangeDirectory(2, "mount-point", "disk");
-          }
-        });
+  @ParameterizedTest
+  @ValueSource(strings = {"setAcceptedEpoch", "setCurrentEpoch"})
+  void changesNoDiskThatIsMountedDuringElection(String methodName) throws IOException {
+    Map<Path, ByteBuffer> expectedContents = restartOnMountPoints();
+    mountDiskTwoInMethod(methodName);
 
     ensemble.stopMembers(0, 1);
     ensemble.startMembers(0, 1);
     ensemble.waitUntilUnready(2, DIRECTORY_ERROR);
 
-    FileTime time = Files.getLastModifiedTime(ensemble.getDirectory(2).resolve(epochFile));
-    assertThatThrownBy(() -> assertThat(time).isEqualTo(expectedTime))
-        .isInstanceOf(AssertionError.class);
+    assertThat(stopAndReadRealDisks()).isEqualTo(expectedContents);
+    assertRealDisksHaveRecord();
+  }
 
+  /** ZooKeeper opens a new log file by its path. */
+  @Test
+  @Tag("expected-failure")
+  void changesNoDiskThatIsMountedAtCreationOfLogFile() throws IOException {
+    Map<Path, ByteBuffer> expectedContents = restartOnMountPoints();
+    ensemble.getPeer(2).getFiles().rollLog();
+    mountDiskTwoInMethod("append");
+
+    createRecord("/later");
+    ensemble.waitUntilUnready(2, DIRECTORY_ERROR);
+
+    assertThat(stopAndReadRealDisks()).isNotEqualTo(expectedContents);
+    assertRealDisksHaveRecord();
+  }
+
+  /** The mount follows the check of the directory, and precedes the write. */
+  private void mountDiskTwoInMethod(String methodName) {
+    ensemble.setDiskHook(
+        2,
+        _ -> {
+          if (Stream.of(Thread.currentThread().getStackTrace())
+              .anyMatch(frame -> frame.getMethodName().equals(methodName))) {
+            ensemble.setDiskHook(2, DiskHook.NONE);
+            exchangeDirectory(2, "mount-point", "disk");
+          }
+        });
+  }
+
+  private Map<Path, ByteBuffer> stopAndReadRealDisks() throws IOException {
     ensemble.stopMembers(0, 1, 2);
     exchangeDirectory(0, "mount-point", "disk");
     exchangeDirectory(1, "mount-point", "disk");
+    return readAllFiles();
+  }
+
+  private void assertRealDisksHaveRecord() {
     ensemble.replaceClient();
     formEnsemble();
     assertThat(List.of(0, 1, 2)).allMatch(index -> ensemble.hasRecord(index, "/record"));

@@ -9,7 +9,7 @@ class SnapshotApprovalTest {
   @Test
   void approvesNoSnapshotOfEarlierConnection() {
     // A verified commit of this member decides without the peers.
-    var approval = new SnapshotApproval(null, null, null, null);
+    var approval = new SnapshotApproval(null, null, null, null, null);
     var earlierCheck = approval.createCheck();
 
     approval.updateApproval(/* hasVerifiedCommit= */ true);

@@ -8,6 +8,7 @@ import io.regionstore.coordination.CoordinatorAdmin;
 import io.regionstore.coordination.CoordinatorMessages.DiskEpochRecord;
 import io.regionstore.coordination.CoordinatorMessages.MemberStatus;
 import io.regionstore.coordination.CoordinatorSettings;
+import io.regionstore.coordination.DiskTasks.DiskTask;
 import io.regionstore.coordination.ZooKeeperStore;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.LocalPorts;
@@ -221,12 +222,35 @@ final class TestEnsemble implements AutoCloseable {
         settings, new Ensemble(addresses, index), dataDirectory, createMonitor(dataDirectory));
   }
 
+  /** As {@link #runUnguardedMember}, with {@code snapshotCheckFactory} in place of its approval. */
+  void runMemberWithSnapshotChecks(
+      int index, Supplier<DiskTask> snapshotCheckFactory, Runnable action) throws IOException {
+    runZooKeeper(
+        createZooKeeper(index, getDirectory(index)),
+        getDirectory(index),
+        snapshotCheckFactory,
+        action);
+  }
+
   private static void runZooKeeper(EmbeddedZooKeeper zooKeeper, Path dataDirectory, Runnable action)
+      throws IOException {
+    runZooKeeper(zooKeeper, dataDirectory, () -> () -> {}, action);
+  }
+
+  private static void runZooKeeper(
+      EmbeddedZooKeeper zooKeeper,
+      Path dataDirectory,
+      Supplier<DiskTask> snapshotCheckFactory,
+      Runnable action)
       throws IOException {
     DiskEpochRecord record = readDiskEpochs(dataDirectory);
     assertThat(
             zooKeeper.start(
-                record, new IncarnationFence(() -> record), _ -> true, _ -> false, () -> () -> {}))
+                record,
+                new IncarnationFence(() -> record),
+                _ -> true,
+                _ -> false,
+                snapshotCheckFactory))
         .isTrue();
     try {
       action.run();

@@ -179,6 +179,8 @@ class VerifiedDatabaseTest {
   void savesNoReceivedSnapshotWithCorruptValue() throws IOException, InterruptedException {
     commitCreation("/record");
     database.getNode("/record").getData()[0] ^= 1;
+    // The sender then omits its own check of the znode, as release 0.4.0 does.
+    database.getNode("/record").setDigestCached(false);
     var snapshot = new ByteArrayOutputStream();
     database.serializeSnapshot(BinaryOutputArchive.getArchive(snapshot));
 
