@@ -13,4 +13,9 @@ The start overwrote the identity, and the server took new writes on the copy. It
 
 **What remains.** A copy from within the last disk epoch, under 2 s, passes as current. Beside a second lost disk, the writes that only those two had are lost without an error. Two faults in one replica set are beyond the fault model.
 
+**Why no rule can prevent that loss.** Let A, B and C hold a segment, and let C lack its last append. Take two histories, each ending in a power loss after which B's disk is empty.
+In the first, the append reached no disk, and was not acknowledged. In the second, A and B acknowledged it, and A's disk was then rolled back to just before it.
+The disks of A and C and the coordinators' records are equal in both. The first is within the fault model, so the segment must be sealed without the append, and in the second no copy of it exists.
+Only a third durable write before each acknowledgement would separate them, on C or on the coordinators. One slow replica, or a lost quorum, would then stop writes.
+
 **Tests.** `WrongStartTest#refusesOldCopyBesideAnotherLostDisk`. `#keepsAppendsIfCopyWithinLastDiskEpochStartsBesideEmptyDisk` is the expected failure.

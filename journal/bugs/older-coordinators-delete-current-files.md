@@ -18,8 +18,7 @@ The wait applies only after a restart of the whole cluster. A status reports whe
 
 **Cost.** Availability: a restart with dead servers in two failure domains needs `node declare-lost`, even if their files were repaired long ago. The first check after a restart lists the servers once. Its time was not measured on real processes.
 
-**What remains.** The copy does not list servers that were added later, and one absent domain must not stop a restart. If the newer data is only there, the old rows are served and files are deleted, as before.
-The same holds if a process outlives the restore without having taken part in the later writes. After `accept-older-coordinators`, no tool reads the later rows, although their bytes are on the disks.
+**What remained.** The copy does not list servers that were added later, which [a later fix](older-coordinators-miss-added-file-servers.md) covers. After `accept-older-coordinators`, no tool reads the later rows, although their bytes are on the disks.
 
 **Tests.** `CoordinatorRollbackTest#servesAndDeletesNothingWhileNewerFileServersAreAbsent` replaces a test that asserted the stale scan. `#restartsOnceOnlyOneFailureDomainIsAbsent` covers the wait.
-`#keepsRowsIfCopyLacksTheAbsentNewerFileServers` and `#readsLaterRowsAfterOlderCoordinatorsAreAccepted` are expected failures.
+`#readsLaterRowsAfterOlderCoordinatorsAreAccepted` is an expected failure.

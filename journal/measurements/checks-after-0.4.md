@@ -29,8 +29,6 @@ These come from reading the code. None was reproduced.
 
 - `node check-stop` tests the coordinators' RPC ports, so it misses a firewall that blocks only their quorum ports.
 - While one master runs 0.4.0, the two may rewrite the list of nodes once a second each.
-- A process that outlives a restore of the coordinators has passed the restart check already.
-- The restart check passes on any status of a file server of 0.4.0, and skips a server that the old copy lists as declared lost.
 - Repair does not fall back to moving shards while a planned change of code keeps failing.
 
 ### Clients and the gateway

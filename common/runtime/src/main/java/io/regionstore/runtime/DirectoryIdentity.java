@@ -16,6 +16,7 @@ public final class DirectoryIdentity {
   private final Path markerPath;
   private final String markerAttributes;
   private final Object directoryKey;
+  private final Path mountPoint;
   private final Map<String, Object> markerValues;
 
   private DirectoryIdentity(Path directory, Path markerPath, String timeAttribute)
@@ -24,6 +25,7 @@ public final class DirectoryIdentity {
     this.markerPath = markerPath;
     this.markerAttributes = "unix:ino," + timeAttribute;
     this.directoryKey = readFileKey(directory);
+    this.mountPoint = findMountPoint(directory);
     this.markerValues = Files.readAttributes(markerPath, markerAttributes);
   }
 
@@ -45,14 +47,39 @@ public final class DirectoryIdentity {
 
   /**
    * Throws if the path names another directory, or none. Never throws {@link NoSuchFileException},
-   * which callers take for the absence of their file.
+   * which callers take for the absence of their file. That is the cause if an empty disk has
+   * replaced the directory.
    */
   public void checkDirectory(String roleName) throws IOException {
     if (!isSameDirectory()) {
       throw new IOException(
           "%s is no longer the directory that the %s started on: mount that disk again, or restart the %s"
-              .formatted(directory, roleName, roleName));
+              .formatted(directory, roleName, roleName),
+          isReplacedByEmptyDirectory() ? new NoSuchFileException(markerPath.toString()) : null);
     }
+  }
+
+  /**
+   * Returns whether the directory exists without its marker, and below the same mount point as
+   * before. A directory that an unmount has uncovered has another mount point.
+   */
+  private boolean isReplacedByEmptyDirectory() {
+    try {
+      return Files.notExists(markerPath) && findMountPoint(directory).equals(mountPoint);
+    } catch (IOException exception) {
+      return false;
+    }
+  }
+
+  private static Path findMountPoint(Path directory) throws IOException {
+    Path path = directory.toRealPath();
+    Object device = Files.getAttribute(path, "unix:dev");
+    for (Path parent = path.getParent();
+        parent != null && Files.getAttribute(parent, "unix:dev").equals(device);
+        parent = parent.getParent()) {
+      path = parent;
+    }
+    return path;
   }
 
   /** Returns the device and inode numbers. */

@@ -119,6 +119,9 @@ public final class ServerProcess {
     } else if (accessControl.isPresent() && service instanceof Master master) {
       master.setCertificateCheck(() -> !checkedService.hasInvalidCertificate());
     }
+    if (service instanceof FileServer fileServer) {
+      var _ = fileServer.getDiskLoss().thenAccept(ServerProcess::haltWithError);
+    }
     if (configuration.role() != Role.COORDINATOR && configuration.role() != Role.GATEWAY) {
       Futures.handleOutcome(
           Futures.invokeOn(

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * A client's check that the catalog has the disk epochs and {@link CatalogVersions} which file
@@ -30,7 +31,7 @@ import java.util.random.RandomGenerator;
  */
 record CatalogEpochCheck(Catalog catalog, ClusterRestartCheck restartCheck) {
   /** That of an append to a log segment, which is also one sync. */
-  private static final Duration STORE_TIMEOUT = Duration.ofSeconds(5);
+  static final Duration STORE_TIMEOUT = Duration.ofSeconds(5);
 
   /** Keeps the cost of {@link #advanceOtherVersions} independent of the cluster's size. */
   private static final int MAX_OTHER_SERVER_COUNT = 8;
@@ -46,12 +47,15 @@ record CatalogEpochCheck(Catalog catalog, ClusterRestartCheck restartCheck) {
    * {@link ClusterRestartCheck} waits.
    */
   CompletableFuture<Map<String, Integer>> checkStatuses(List<ServerStatus> statuses) {
-    return checkRecords(statuses)
+    List<ServerStatus> absentStatuses = restartCheck.listLastStatusesOfAbsentServers();
+    return checkRecords(catalog, Stream.concat(statuses.stream(), absentStatuses.stream()).toList())
         .thenCompose(
             versions -> restartCheck.checkAbsentServers(statuses).thenApply(_ -> versions));
   }
 
-  private CompletableFuture<Map<String, Integer>> checkRecords(List<ServerStatus> statuses) {
+  /** As {@link #checkStatuses}, without the {@link ClusterRestartCheck}. */
+  static CompletableFuture<Map<String, Integer>> checkRecords(
+      Catalog catalog, List<ServerStatus> statuses) {
     List<String> names = statuses.stream().map(ServerStatus::getServerName).toList();
     return catalog
         .readServers(names)

@@ -17,9 +17,13 @@ import java.util.stream.Stream;
  * <p>A file server vouches for the catalog only up to its own stop. Every later write has reached
  * servers in two failure domains, so one of them has responded once at most one domain is absent.
  * Clients send catalog versions only after this check, so a server that has received one since its
- * start shows that the check has passed since the cluster's restart. Owned by the event loop.
+ * start shows that the check has passed since the cluster's restart. {@link JoinWitnesses} covers
+ * the servers that the catalog lacks or lists as lost. Owned by the event loop.
  */
 final class ClusterRestartCheck {
+  /** Keeps the cost of a check independent of the cluster's size. */
+  private static final int MAX_ABSENT_STATUS_COUNT = 8;
+
   private final Catalog catalog;
   private final ServerDirectory directory;
   private final AwaitedServers awaitedServers;
@@ -51,6 +55,21 @@ final class ClusterRestartCheck {
         .thenRun(this::recordPass);
   }
 
+  /**
+   * Returns what this client knows of absent servers, if they can be a write quorum. A client that
+   * has outlived a restore of the coordinators has passed the check already, but finds the catalog
+   * older than these statuses.
+   */
+  List<ServerStatus> listLastStatusesOfAbsentServers() {
+    List<ServerStatus> statuses =
+        directory.getServers().stream()
+            .filter(server -> !server.isResponsive() && !server.isDeclaredLost())
+            .flatMap(server -> server.getLastStatus().stream())
+            .limit(MAX_ABSENT_STATUS_COUNT)
+            .toList();
+    return statuses.size() < FileRecords.WRITE_QUORUM ? List.of() : statuses;
+  }
+
   private long countServersWithoutStatus(List<String> registeredNames) {
     var names = new HashSet<>(registeredNames);
     directory.getServers().stream()
@@ -60,13 +79,28 @@ final class ClusterRestartCheck {
   }
 
   private boolean hasServerWithCatalogVersion(List<ServerStatus> statuses) {
+    return listKnownStatuses(statuses).stream()
+        .anyMatch(status -> status.hasAwaitsCatalogVersion() && !status.getAwaitsCatalogVersion());
+  }
+
+  /** Such servers cannot show that the cluster has kept running, so each client would wait. */
+  private boolean areAllOfEarlierRelease(List<ServerStatus> statuses) {
+    List<ServerStatus> knownStatuses = listKnownStatuses(statuses);
+    return !knownStatuses.isEmpty()
+        && knownStatuses.stream().noneMatch(ServerStatus::hasAwaitsCatalogVersion);
+  }
+
+  private List<ServerStatus> listKnownStatuses(List<ServerStatus> statuses) {
     return Stream.concat(
             statuses.stream(),
             directory.getServers().stream().flatMap(server -> server.getStatus().stream()))
-        .anyMatch(status -> !status.getAwaitsCatalogVersion());
+        .toList();
   }
 
   private void checkDiscoveredServers(List<ServerStatus> statuses) {
+    if (areAllOfEarlierRelease(statuses)) {
+      return;
+    }
     List<RemoteServer> absentServers =
         directory.getServers().stream()
             .filter(server -> server.getLastStatus().isEmpty() && !server.isDeclaredLost())

@@ -259,6 +259,16 @@ public final class RemoteServer {
             });
   }
 
+  /** As {@link #storeCatalogVersion}, for {@link JoinWitnesses}. */
+  CompletableFuture<NoContent> storeJoinEvidence(int version, Duration timeout) {
+    var request =
+        CatalogVersionRequest.newBuilder()
+            .setCatalogVersion(version)
+            .setIsJoinEvidence(true)
+            .build();
+    return call(FileMethods.STORE_CATALOG_VERSION, request, timeout);
+  }
+
   /** Updates the status. The future never fails. */
   public CompletableFuture<Void> probeStatus() {
     if (probe == null || probe.isDone()) {

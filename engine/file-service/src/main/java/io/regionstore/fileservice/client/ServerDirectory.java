@@ -233,7 +233,10 @@ public final class ServerDirectory {
     }
     // Read barriers and the metadata log need a segment on full disks too.
     return chooseEligibleServers(
-        status -> !status.getIsDecommissioning() && !FileRecords.hasFailedDisk(status),
+        status ->
+            !status.getIsDecommissioning()
+                && !status.getIsJoining()
+                && !FileRecords.hasFailedDisk(status),
         FileRecords.REPLICA_COUNT,
         List.of(),
         Comparator.comparingLong(it -> -it.estimateLogSpace().freeBytes()));

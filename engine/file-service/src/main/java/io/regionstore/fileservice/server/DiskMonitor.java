@@ -3,13 +3,17 @@ package io.regionstore.fileservice.server;
 import io.regionstore.fileservice.disk.DiskScheduler;
 import io.regionstore.fileservice.disk.DiskScheduler.Priority;
 import io.regionstore.runtime.Disk;
+import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.PeriodicTasks;
+import io.regionstore.runtime.StoreException;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,6 +29,9 @@ final class DiskMonitor {
 
   private static final int RECOVERY_PROBE_COUNT = 3;
 
+  /** Lets a deletion or a remount that is in progress end. */
+  private static final int EMPTY_PROBE_COUNT = 10;
+
   /** Well below the timeout of an append, after which a log reports its stall. */
   private static final int SLOW_INTERVAL_COUNT = 2;
 
@@ -33,12 +40,14 @@ final class DiskMonitor {
 
   private final List<DiskProbe> probes;
   private final DiskScheduler scheduler;
+  private final CompletableFuture<StoreException> diskLoss = new CompletableFuture<>();
 
   // Owned by the event loop.
   private @Nullable String failureReason;
   private boolean isProbeRunning;
   private int elapsedIntervalCount;
   private int consecutiveSuccessCount;
+  private int consecutiveEmptyCount;
   private int remainingSlowIntervalCount;
 
   DiskMonitor(List<Disk> disks, DiskScheduler scheduler) {
@@ -55,6 +64,11 @@ final class DiskMonitor {
   /** Returns why the disk counts as failed, or nothing if it works. */
   Optional<String> findFailureReason() {
     return Optional.ofNullable(failureReason);
+  }
+
+  /** Completes once the disk has returned empty, from which only a restart recovers. */
+  CompletableFuture<StoreException> getDiskLoss() {
+    return diskLoss;
   }
 
   /** Returns whether the disk has recently been failed, or has delayed a probe. */
@@ -81,6 +95,7 @@ final class DiskMonitor {
         scheduler.run(Priority.URGENT, this::probeDisks),
         (_, failure) -> {
           isProbeRunning = false;
+          countEmptyProbe(failure);
           if (failure != null) {
             recordFailure(String.valueOf(failure.getMessage()));
           } else if (failureReason != null && ++consecutiveSuccessCount == RECOVERY_PROBE_COUNT) {
@@ -88,6 +103,22 @@ final class DiskMonitor {
             failureReason = null;
           }
         });
+  }
+
+  private void countEmptyProbe(@Nullable Throwable failure) {
+    if (!hasMissingFile(failure)) {
+      consecutiveEmptyCount = 0;
+    } else if (++consecutiveEmptyCount == EMPTY_PROBE_COUNT) {
+      diskLoss.complete(
+          new StoreException(
+              ErrorCode.UNAVAILABLE,
+              "the disk has returned empty, so the file server exits for a restart"));
+    }
+  }
+
+  private static boolean hasMissingFile(@Nullable Throwable failure) {
+    return failure != null
+        && (failure instanceof NoSuchFileException || hasMissingFile(failure.getCause()));
   }
 
   private void recordFailure(String cause) {

@@ -41,6 +41,7 @@ public final class FileServer implements Service {
   /** A rollback of the disk by less than this may go undetected. */
   private static final Duration DISK_EPOCH_INTERVAL = Duration.ofSeconds(2);
 
+  private static final Duration JOIN_INTERVAL = Duration.ofMillis(500);
   private static final Duration SPACE_MEASUREMENT_INTERVAL = Duration.ofMillis(500);
 
   /** Writes may be waiting for the measurement that finds free space. */
@@ -118,12 +119,20 @@ public final class FileServer implements Service {
     }
     return stopActions.isEmpty()
         ? Optional.of("it is registering")
-        : diskMonitor.findFailureReason();
+        : diskMonitor.findFailureReason().or(registration.getJoinState()::findWaitReason);
   }
 
   @Override
   public boolean isHaltedByRollback() {
     return registration.findRollbackReason().isPresent();
+  }
+
+  /**
+   * Completes once a disk has returned empty. The process should then exit, so that its supervisor
+   * restarts it, and the checks of a start decide whether it may replace that disk.
+   */
+  public CompletableFuture<StoreException> getDiskLoss() {
+    return diskMonitor.getDiskLoss();
   }
 
   /** Makes the status report {@code hasValidCertificate}. May be called from any thread. */
@@ -149,7 +158,17 @@ public final class FileServer implements Service {
             recovered ->
                 registration
                     .register(listing, recovered)
+                    .thenCompose(_ -> attemptJoin())
                     .thenCompose(_ -> openStore(listing, recovered)));
+  }
+
+  /** Normally ends the join before a client caches a status that accepts no files. */
+  private CompletableFuture<?> attemptJoin() {
+    CompletableFuture<?> attempt = registration.getJoinState().advanceJoin();
+    return attempt.isDone()
+        ? attempt
+        : CompletableFuture.anyOf(
+            attempt, Futures.sleep(context.environment().getEventLoop(), JOIN_INTERVAL));
   }
 
   private CompletableFuture<Void> openStore(
@@ -206,6 +225,7 @@ public final class FileServer implements Service {
         "freeing journal files",
         JOURNAL_CLEANING_INTERVAL,
         () -> cleaner.freeFiles(() -> !isStopped && !hasDiskFailed()));
+    startTask("joining the cluster", JOIN_INTERVAL, registration.getJoinState()::advanceJoin);
     startTask(
         "publishing the disk epoch",
         DISK_EPOCH_INTERVAL,

@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +57,8 @@ final class Registration {
   private final IdentityFile dataIdentityFile;
   private final IdentityFile journalIdentityFile;
   private final DiskScheduler scheduler;
+  private final JoinState joinState;
+  private final RestartCheckEvidence restartCheckEvidence;
   private final TaskLimiter identityWrites = new TaskLimiter(1);
   private DiskIdentity identity = DiskIdentity.getDefaultInstance();
   private DiskIdentity journalIdentity = DiskIdentity.getDefaultInstance();
@@ -81,6 +84,16 @@ final class Registration {
     this.dataIdentityFile = new IdentityFile(disk, IdentityFile.DATA_NAME);
     this.journalIdentityFile = new IdentityFile(journalDisk, IdentityFile.JOURNAL_NAME);
     this.scheduler = scheduler;
+    this.joinState = new JoinState(context, catalog);
+    this.restartCheckEvidence = new RestartCheckEvidence(context.environment().getEventLoop());
+  }
+
+  JoinState getJoinState() {
+    return joinState;
+  }
+
+  RestartCheckEvidence getRestartCheckEvidence() {
+    return restartCheckEvidence;
   }
 
   ServerRecord getPublishedRecord() {
@@ -190,9 +203,9 @@ final class Registration {
       DiskIdentity... identities) {
     var read = catalog.readServer(context.name());
     return read.thenCombine(
-            catalog.getVersions().readVersions(List.of(context.name())),
-            (stored, versions) -> {
-              rollbackCheck.checkHistory(getHistory(stored), versions.getFirst(), identities);
+            readCatalogVersion(identities),
+            (stored, version) -> {
+              rollbackCheck.checkHistory(getHistory(stored), version, identities);
               return stored;
             })
         .exceptionallyCompose(
@@ -203,6 +216,15 @@ final class Registration {
                         .thenCompose(_ -> catalog.getHalts().createRecord(context.name()))
                         .thenCompose(_ -> failedFuture(failure))
                     : failedFuture(failure));
+  }
+
+  /** A start without a stored version has nothing to compare, but may be a first registration. */
+  private CompletableFuture<Integer> readCatalogVersion(DiskIdentity... identities) {
+    if (published.getIncarnation() == 0
+        && Stream.of(identities).allMatch(stored -> stored.getCatalogVersion() == 0)) {
+      return joinState.readClusterState().thenApply(_ -> 0);
+    }
+    return catalog.getVersions().readVersions(List.of(context.name())).thenApply(List::getFirst);
   }
 
   private CompletableFuture<Void> checkNotHalted() {
@@ -493,12 +515,19 @@ final class Registration {
       Supplier<JournalCheckpoint> checkpoint) {
     long storedDiskEpoch = Math.max(identity.getDiskEpoch(), journalIdentity.getDiskEpoch());
     long diskEpoch = Math.max(storedDiskEpoch, next.getDiskEpoch()) + 1;
+    next.setJoinDiskEpoch(joinState.chooseJoinDiskEpoch(getHistory(stored).server(), diskEpoch));
     ServerRecord server = next.setDiskEpoch(diskEpoch).clearIsDeclaredLost().build();
     return identityWrites
         .submit(() -> writeIdentities(server, checkpoint.get()))
         .thenCompose(_ -> catalog.replaceServer(context.name(), stored, server))
-        .thenRun(() -> published = server)
+        .thenRun(() -> acceptPublishedRecord(server))
         .thenCompose(_ -> identityWrites.submit(() -> storePublishedDisk(server)));
+  }
+
+  private void acceptPublishedRecord(ServerRecord server) {
+    published = server;
+    joinState.acceptPublishedRecord(server);
+    restartCheckEvidence.recordContact();
   }
 
   /** The journal's identity receives the value with its next write. */

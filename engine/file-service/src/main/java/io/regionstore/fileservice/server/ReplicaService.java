@@ -74,7 +74,6 @@ final class ReplicaService {
   private final boolean isDecommissioning;
   private final Supplier<Long> maxQueuedBytes;
   private long queuedBytes;
-  private boolean hasReceivedCatalogVersion;
   private boolean isStopped;
 
   ReplicaService(
@@ -136,6 +135,11 @@ final class ReplicaService {
     checkDisk();
     long fileId = request.getFileId();
     checkIncarnation(request.getIncarnation());
+    // A client of release 0.4.0 takes a joining server for a full one, which gets log segments.
+    Optional<String> joinWait = registration.getJoinState().findWaitReason();
+    if (joinWait.isPresent()) {
+      throw new StoreException(ErrorCode.UNAVAILABLE, joinWait.get());
+    }
     tombstones.checkCreatable(fileId, request.getDiskEpoch());
     if (fileId <= 0 || store.findReplica(fileId) != null) {
       throw new StoreException(
@@ -229,7 +233,9 @@ final class ReplicaService {
 
   private CompletableFuture<Void> storeCatalogVersion(CatalogVersionRequest request) {
     checkDisk();
-    hasReceivedCatalogVersion = true;
+    if (!request.getIsJoinEvidence()) {
+      registration.getRestartCheckEvidence().recordCatalogVersion();
+    }
     return registration.storeCatalogVersion(request.getCatalogVersion());
   }
 
@@ -312,7 +318,8 @@ final class ReplicaService {
 
   private ServerStatus createStatus() {
     Optional<String> diskFailure = diskMonitor.findFailureReason();
-    boolean acceptsReplicas = !isDecommissioning && diskFailure.isEmpty();
+    boolean isJoining = registration.getJoinState().isJoining();
+    boolean acceptsReplicas = !isDecommissioning && !isJoining && diskFailure.isEmpty();
     ServerRecord published = registration.getPublishedRecord();
     return ServerStatus.newBuilder()
         .setServerName(context.name())
@@ -324,7 +331,8 @@ final class ReplicaService {
         .setMountId(published.getMountId())
         .setDiskEpoch(published.getDiskEpoch())
         .setCatalogVersion(registration.getCatalogVersion())
-        .setAwaitsCatalogVersion(!hasReceivedCatalogVersion)
+        .setAwaitsCatalogVersion(!registration.getRestartCheckEvidence().isPresent())
+        .setIsJoining(isJoining)
         .setAcceptsLogSegments(acceptsReplicas && store.getSpace().acceptsLogSegments())
         .setAcceptsStoreFiles(
             acceptsReplicas && store.getSpace().acceptsWrites(SpaceClass.STORE_FILE))
@@ -363,6 +371,7 @@ final class ReplicaService {
         registration.getPublishedRecord().getMountId(),
         method,
         request -> {
+          registration.getRestartCheckEvidence().recordContact();
           Optional<String> rejection =
               isStopped
                   ? Optional.of("the file server has stopped")

@@ -14,7 +14,6 @@ import io.regionstore.fileservice.wire.NoContent;
 import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.simulation.SimulatedDisk;
 import io.regionstore.simulation.SimulatedDisk.FailureMode;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -114,15 +113,19 @@ class FailedDiskTest {
   }
 
   @Test
-  @Tag("expected-failure")
-  void servesWithoutRestartAfterDiskReturnsEmpty() {
+  void requestsRestartOnlyAfterDiskReturnsEmpty() {
     injectFault(DiskFault.ALL_CALLS_FAIL);
     target.disk.wipe();
+    cluster.runForSeconds(60);
+    assertThat(target.server.getDiskLoss()).isNotDone();
 
     recoverDisk();
-    cluster.runForSeconds(60);
 
-    assertThat(target.server.findUnreadyReason()).isPresent();
+    assertThat(cluster.await(target.server.getDiskLoss())).hasMessageContaining("returned empty");
+    target.restartAfter(() -> {});
+    cluster.waitUntilHealthy(cluster.startRepairer());
+    assertThat(target.server.findUnreadyReason()).isEmpty();
+    assertThat(target.findReplicaName(fileId)).isPresent();
   }
 
   @Test

@@ -271,24 +271,113 @@ class CoordinatorRollbackTest {
     assertThat(script.scanKeys(Scan.ALL)).containsExactly("first");
   }
 
-  /** Until a newer disk returns, the state equals a power loss at the time of the copy. */
-  @Test
-  @Tag("expected-failure")
-  void keepsRowsIfCopyLacksTheAbsentNewerFileServers() throws IOException {
-    var oldRecords = new TreeMap<>(copyRecordsAndWriteWithoutTheirServers(1));
+  /** The copy lacks the two servers that are added afterwards, or lists them as lost. */
+  @ParameterizedTest
+  @CsvSource({"false, 1", "false, 2", "true, 1", "true, 2"})
+  void keepsRowsIfCopyLacksTheAbsentNewerFileServers(boolean listsThemAsLost, int stoppedCount)
+      throws IOException {
+    var oldRecords = copyRecordsAndJoinTwoServers(listsThemAsLost, stoppedCount);
+    script.put("later", "value");
+    List<Node> servers = script.cluster.getNodes(Node.Role.FILE_SERVER);
     var currentRecords = script.simulation.getCoordination().takeSnapshot();
-    List<Node> newerServers = listServersWithoutFiles(oldRecords);
-    newerServers.forEach(node -> oldRecords.remove(SERVERS_PATH + node.getName()));
 
-    restartOnRecordsWithout(oldRecords, newerServers);
-    assertThat(script.scanKeys(Scan.ALL)).containsExactly("first");
+    // The one absent failure domain that a restart tolerates has a witness too.
+    restartOnRecordsWithout(oldRecords, servers.subList(servers.size() - 3, servers.size()));
 
-    newerServers.getFirst().start();
+    assertScanFails();
+    returnToCurrentRecords(currentRecords, servers.subList(0, stoppedCount));
+    assertThat(script.scanKeys(Scan.ALL)).containsExactly("first", "later");
+  }
+
+  /** Rows on the joined servers alone would be lost after a restart on the copy. */
+  @ParameterizedTest
+  @CsvSource({"false, 3", "false, 4", "true, 3", "true, 4"})
+  void writesNothingToJoinedServersWithoutTwoWitnesses(boolean listsThemAsLost, int stoppedCount) {
+    var _ = copyRecordsAndJoinTwoServers(listsThemAsLost, stoppedCount);
+    List<Node> servers = script.cluster.getNodes(Node.Role.FILE_SERVER);
+    killNodes(servers.subList(4, 6));
+    servers.subList(4, 6).forEach(Node::start);
+
+    var put = script.table.put("later", FAMILY, "q", "value");
+    script.simulation.runFor(OBSERVATION_PERIOD);
+
+    assertThat(put).isCompletedExceptionally();
+    assertThat(servers.getLast().getService().findUnreadyReason())
+        .get()
+        .asString()
+        .contains("takes no new files", servers.getFirst().getName());
+    servers.subList(0, stoppedCount).forEach(Node::start);
+    script.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(servers.getLast().getService().findUnreadyReason()).isEmpty();
+    assertThat(script.scanKeys(Scan.ALL)).contains("first");
+  }
+
+  @Test
+  void writesToJoinedServersOnceAbsentOnesAreDeclaredLost() {
+    var _ = copyRecordsAndJoinTwoServers(/* listsThemAsLost= */ false, /* stoppedCount= */ 4);
+    List<Node> servers = script.cluster.getNodes(Node.Role.FILE_SERVER);
+
+    declareLost(servers.subList(0, 4));
+    script.simulation.runFor(Duration.ofSeconds(10));
+
+    script.put("later", "value");
+    assertThat(servers.getLast().getService().findUnreadyReason()).isEmpty();
+  }
+
+  /** A joining server's catalog version does not show that the restart check has passed. */
+  @Test
+  void keepsWaitingForNewerFileServersAfterJoin() {
+    var oldRecords = copyRecordsAndWriteWithoutTheirServers(1);
+    restartOnRecordsWithout(oldRecords, listServersWithoutFiles(oldRecords));
+
+    script.cluster.addNode(Node.Role.FILE_SERVER);
+
+    assertScanFails();
+  }
+
+  @Test
+  void keepsRowsIfPausedFileServersOutliveRestore() throws IOException {
+    script = createClusterWithFileServers(1, 30, "1MiB");
+    script.put("first", "value");
     script.simulation.runFor(Duration.ofSeconds(3));
-    assertScanFails();
+    var oldRecords = script.simulation.getCoordination().takeSnapshot();
+    List<Node> olderServers = listServersOfFiles(oldRecords);
+    olderServers.forEach(node -> node.getProcess().pause());
+    script.simulation.runFor(Duration.ofSeconds(10));
+    script.put("later", "value");
+    killNodes(script.cluster.getNodes().stream().filter(not(olderServers::contains)).toList());
+    var currentRecords = script.simulation.getCoordination().takeSnapshot();
 
-    returnToCurrentRecords(currentRecords, listServersOfFiles(oldRecords));
+    script.simulation.getCoordination().restoreSnapshot(oldRecords);
+    olderServers.forEach(node -> node.getProcess().resume());
+    script.cluster.getNodes(Node.Role.MASTER).forEach(Node::start);
+    script.cluster.getNodes(Node.Role.REGION_SERVER).forEach(Node::start);
+    script.simulation.runFor(Duration.ofSeconds(30));
+
     assertScanFails();
+    returnToCurrentRecords(currentRecords, olderServers);
+    assertThat(script.scanKeys(Scan.ALL)).containsExactly("first", "later");
+  }
+
+  @Test
+  void deletesNothingThroughClientThatOutlivesRestore() {
+    script = createClusterWithFileServers(1, 6, "1MiB");
+    List<Node> servers = script.cluster.getNodes(Node.Role.FILE_SERVER);
+    var files = new FileServiceClient(script.cluster.startClientProcess("survivor").getContext());
+    script.simulation.runFor(Duration.ofSeconds(3));
+    script.await(files.advanceAllCatalogVersions());
+    var oldRecords = script.simulation.getCoordination().takeSnapshot();
+    killNodes(servers.subList(0, 3));
+    script.simulation.runFor(Duration.ofSeconds(10));
+    killNodes(script.cluster.getNodes());
+
+    script.simulation.getCoordination().restoreSnapshot(oldRecords);
+    servers.subList(0, 3).forEach(Node::start);
+    script.simulation.runFor(Duration.ofSeconds(10));
+
+    // Every deletion and seal has this check.
+    assertThat(script.simulation.awaitFailure(files.advanceCatalogVersions(), OBSERVATION_PERIOD))
+        .hasMessageContaining("the coordinators are older");
   }
 
   /** No tool reads the rows that only the lost records lead to. */
@@ -408,6 +497,35 @@ class CoordinatorRollbackTest {
     script.simulation.runFor(Duration.ofSeconds(10));
     script.put("later", "value");
     return oldRecords;
+  }
+
+  /** Of four file servers, the first {@code stoppedCount} stop at the copy. Two more then join. */
+  private Map<String, VersionedRecord> copyRecordsAndJoinTwoServers(
+      boolean listsThemAsLost, int stoppedCount) {
+    script = createClusterWithFileServers(1, listsThemAsLost ? 6 : 4, "1MiB");
+    List<Node> servers = script.cluster.getNodes(Node.Role.FILE_SERVER);
+    List<Node> lostServers = servers.subList(4, servers.size());
+    for (Node server : lostServers) {
+      server.getProcess().kill();
+      declareLost(List.of(server));
+      script.simulation.runFor(Duration.ofSeconds(30));
+    }
+    script.put("first", "value");
+    script.simulation.runFor(Duration.ofSeconds(3));
+    var oldRecords = script.simulation.getCoordination().takeSnapshot();
+    killNodes(servers.subList(0, stoppedCount));
+    lostServers.forEach(Node::start);
+    for (int count = servers.size(); count < 6; count++) {
+      script.cluster.addNode(Node.Role.FILE_SERVER);
+    }
+    script.simulation.runFor(Duration.ofSeconds(10));
+    return oldRecords;
+  }
+
+  private void declareLost(List<Node> servers) {
+    String processName = "operator-" + servers.getFirst().getName();
+    var files = new FileServiceClient(script.cluster.startClientProcess(processName).getContext());
+    servers.forEach(server -> script.await(files.declareServerLost(server.getName())));
   }
 
   private List<Node> listServersOfFiles(Map<String, VersionedRecord> records) {

@@ -1,0 +1,43 @@
+package io.regionstore.fileservice.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.fileservice.SimulatedFileCluster;
+import io.regionstore.fileservice.wire.ServerStatus;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A file server of release 0.4.0 does not report whether it has received a catalog version. */
+class ClusterRestartCheckTest {
+  private static final ServerStatus EARLIER_RELEASE_STATUS = ServerStatus.getDefaultInstance();
+
+  private final SimulatedFileCluster cluster = new SimulatedFileCluster(1, 3);
+
+  @Test
+  void ignoresEarlierReleaseBesideRestartedServer() {
+    cluster.nodes.subList(0, 2).forEach(node -> node.process.kill());
+
+    assertThat(cluster.awaitFailure(checkWithEarlierRelease()))
+        .hasMessageContaining("may have newer data");
+  }
+
+  @Test
+  void passesIfOnlyEarlierReleaseResponds() {
+    cluster.nodes.forEach(node -> node.process.kill());
+
+    CompletableFuture<Void> check = checkWithEarlierRelease();
+    cluster.runForSeconds(3);
+
+    assertThat(check).isCompleted();
+  }
+
+  private CompletableFuture<Void> checkWithEarlierRelease() {
+    SimulatedFileCluster.Client client = cluster.startClient();
+    var awaitedServers =
+        new AwaitedServers(client.process().getContext().environment().getEventLoop());
+    return new ClusterRestartCheck(
+            client.files().getCatalog(), client.files().getDirectory(), awaitedServers)
+        .checkAbsentServers(List.of(EARLIER_RELEASE_STATUS));
+  }
+}
