@@ -12,6 +12,6 @@
 
 **Cost.** One more copy of the ranges that had a write to that family. A replica that has ever lost a family decodes each page's mutations once more. Neither was measured.
 
-**Remains.** A region server of 0.4.0 in the target applies such writes.
+**Remains.** A region server of 0.4.0 in the target applies such writes. An independent model tester found a second trigger, in which the source also drops the old family and adds its name again. The new copy then needs that name, so the replica drops the old family first, and `promote` is refused until the copy has ended.
 
 **Test.** `ReplicaPromotionTest#keepsCellsThatMovedThroughFamilyWhichWasAddedAndDroppedInPartition`.

@@ -136,7 +136,16 @@ public final class Master implements Service {
         (master, request) -> master.probe().thenApply(_ -> master.clock.getStatus()));
     serveChange(
         AdminMethods.CONFIRM_CLOCK,
-        (master, request) -> master.clock.confirmTime(request.getExpectedTimeMicros()));
+        (master, request) ->
+            master
+                .clock
+                .confirmTime(request.getExpectedTimeMicros())
+                .thenCompose(
+                    status ->
+                        master
+                            .tableAdmin
+                            .correctStreamStarts(status.getClusterTimeMicros())
+                            .thenApply(_ -> status)));
     serveIfActive(AdminMethods.GET_CLUSTER_STATUS, (master, request) -> master.getClusterStatus());
     serveIfActive(
         AdminMethods.CHECK,

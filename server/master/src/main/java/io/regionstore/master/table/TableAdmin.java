@@ -204,6 +204,33 @@ public final class TableAdmin {
     return store.getTerm().getContext().environment().getRandom().nextInt();
   }
 
+  /**
+   * Lowers the streams' start times that are later than {@code confirmedMicros}, the correct time.
+   * Clocks that were ahead have dated them. A failure leaves a start time to the next confirmation.
+   */
+  public CompletableFuture<Void> correctStreamStarts(long confirmedMicros) {
+    return Futures.awaitAll(
+        List.copyOf(state.getTables()).stream()
+            .map(TableRecord::getSchema)
+            .filter(
+                schema ->
+                    schema.getChangeStreamStartMicros() > confirmedMicros
+                        && schema.getChangeStreamStartMicros()
+                            != StreamHistories.PENDING_START_MICROS)
+            .map(schema -> Futures.awaitEnd(lowerStreamStart(schema, confirmedMicros)))
+            .toList());
+  }
+
+  private CompletableFuture<TableSchema> lowerStreamStart(TableSchema expected, long startMicros) {
+    return updateSchema(
+        expected.getName(),
+        schema -> {
+          if (schema.getChangeStreamStartMicros() == expected.getChangeStreamStartMicros()) {
+            schema.setChangeStreamStartMicros(startMicros);
+          }
+        });
+  }
+
   /** A server acknowledges writes without changes until it has {@code visible}, or is fenced. */
   private CompletableFuture<TableSchema> finishStreamStart(TableSchema visible) {
     if (visible.getChangeStreamStartMicros() != StreamHistories.PENDING_START_MICROS) {

@@ -377,11 +377,6 @@ class ReplicaPromotionTest extends ReplicationScenario {
         .isBetween(1L, writeMicros);
   }
 
-  private void stepClocks(ScriptedCluster script, Duration offset) {
-    script.cluster.getNodes().forEach(node -> node.setClockOffset(offset));
-    simulation.runFor(Duration.ofSeconds(12));
-  }
-
   private void setSourceRule(Retention rule) {
     alterSource(new TableChange.SetRetention(FAMILY, rule));
   }

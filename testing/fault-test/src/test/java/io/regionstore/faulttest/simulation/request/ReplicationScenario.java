@@ -74,6 +74,11 @@ abstract class ReplicationScenario {
     }
   }
 
+  void stepClocks(ScriptedCluster script, Duration offset) {
+    script.cluster.getNodes().forEach(node -> node.setClockOffset(offset));
+    simulation.runFor(Duration.ofSeconds(12));
+  }
+
   long createReplica() {
     return source.await(sourceEndpoint.createReplica(targetEndpoint, 1));
   }

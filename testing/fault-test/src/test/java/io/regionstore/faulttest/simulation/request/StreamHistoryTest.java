@@ -59,6 +59,22 @@ class StreamHistoryTest extends ReplicationScenario {
   }
 
   @Test
+  void acceptsStartTimeAfterCorrectionOfClocksThatDatedStream() {
+    long earlierMicros = trueClock.getWallClockMicros();
+    stepClocks(source, Duration.ofDays(3));
+    setChangeRetention(Duration.ofDays(7));
+    stepClocks(source, Duration.ZERO);
+    source.await(source.admin.confirmClock());
+    simulation.runFor(Duration.ofSeconds(1));
+    long laterMicros = trueClock.getWallClockMicros();
+    simulation.runFor(Duration.ofSeconds(1));
+    source.put("streamed", "1");
+
+    assertThat(readChanges(getOldestToken().withStartPosition(laterMicros)).changes()).hasSize(1);
+    assertExpired(getOldestToken().withStartPosition(earlierMicros), "precedes that of the stream");
+  }
+
+  @Test
   void acceptsCompletePositionOfNewReplicaAsStartTime() {
     source.put("a", "copied");
     createReplica();

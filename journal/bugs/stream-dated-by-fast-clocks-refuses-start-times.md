@@ -1,0 +1,15 @@
+# A stream that was enabled under fast clocks refuses start times
+
+**Found by** an independent model tester, on real processes.
+
+**How it showed.** A stream was enabled while the clocks were 3 days ahead. After their correction and `clock confirm`, `changes --start-time` refused the present as earlier than the stream, and would have for 3 days.
+
+**Cause.** The stream's start is the cluster time at which it was enabled, and nothing lowered it.
+
+**Fix.** `clock confirm` lowers every start that is later than the confirmed time to that time. An unconfirmed step back does not: if it is the error, a consumer would silently lack the writes from before the stream.
+
+**Cost.** One change of the schema per such table.
+
+**Remains.** Start times between the true start and the confirmation stay refused.
+
+**Test.** `StreamHistoryTest#acceptsStartTimeAfterCorrectionOfClocksThatDatedStream`.
