@@ -57,6 +57,7 @@ public final class SimulatedProcess {
   private long diskLatencyNanos = DEFAULT_POOL_LATENCY.toNanos();
   private long backgroundLatencyNanos = DEFAULT_POOL_LATENCY.toNanos();
   private long nanosPerClockRead;
+  private long omittedNanos;
   private SimulatedBootClock bootClock;
   private double loopBusyShare;
   private double loopCpuShare;
@@ -155,6 +156,11 @@ public final class SimulatedProcess {
       }
       scheduleTurn();
     }
+  }
+
+  /** Removes {@code duration} of the present pause from the monotonic clock, as a suspend does. */
+  public void omitMonotonicTime(Duration duration) {
+    omittedNanos += duration.toNanos();
   }
 
   /** Steps the wall clock to the true time plus {@code offset}. */
@@ -381,7 +387,7 @@ public final class SimulatedProcess {
     @Override
     public long getMonotonicNanos() {
       monotonicOriginNanos += nanosPerClockRead;
-      return monotonicOriginNanos + simulation.getNowNanos();
+      return monotonicOriginNanos + simulation.getNowNanos() - omittedNanos;
     }
   }
 

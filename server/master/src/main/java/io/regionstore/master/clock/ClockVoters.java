@@ -57,6 +57,8 @@ public final class ClockVoters {
   private final MetadataState state;
   private final FileServiceClient fileService;
   private final BootClocks bootClocks = new BootClocks();
+  private final PauseDetector heartbeatPauses = new PauseDetector();
+  private final PauseDetector pollPauses = new PauseDetector();
   private final Map<String, Sample> samplesByName = new HashMap<>();
   private final Map<String, Long> pollNanosByName = new HashMap<>();
 
@@ -111,6 +113,38 @@ public final class ClockVoters {
             .setWallClockMicros(response.getWallClockMicros())
             .build();
     recordReading(server.getAddress(), reading, sendNanos);
+    heartbeatPauses.recordReading(
+        server.getName(),
+        server.getServerId(),
+        ClockBounds.fromReading(response.getMonotonicClockMicros(), sendNanos, term.getNowNanos()));
+  }
+
+  /**
+   * Returns how much of {@code maxMicros} a majority of the known hosts has run while this
+   * machine's monotonic clock has not. That part counts in no later call.
+   */
+  long consumePauseMicros(long maxMicros) {
+    var pausesByHost = new HashMap<String, Long>();
+    for (ClockVoter voter : state.getClockVoters()) {
+      pausesByHost.merge(
+          getHost(voter),
+          Math.max(
+              heartbeatPauses.getPauseMicros(voter.getName()),
+              pollPauses.getPauseMicros(voter.getName())),
+          Math::max);
+    }
+    long pauseMicros =
+        Math.clamp(
+            ClockBounds.computeMedian(
+                    pausesByHost.values().stream()
+                        .map(micros -> new ClockBounds(micros, micros))
+                        .toList())
+                .minOffsetMicros(),
+            0,
+            maxMicros);
+    heartbeatPauses.subtractPause(pauseMicros);
+    pollPauses.subtractPause(pauseMicros);
+    return pauseMicros;
   }
 
   /** Bounds the median clock of all known hosts, whatever the unresponsive ones would report. */
@@ -280,6 +314,15 @@ public final class ClockVoters {
           reading,
           sendNanos,
           term.getNowNanos());
+    }
+    if (reading.hasSuspendMicros()) {
+      pollPauses.recordReading(
+          voter.getName(),
+          reading.getBootId(),
+          ClockBounds.fromReading(
+              reading.getBootClockMicros() - reading.getSuspendMicros(),
+              sendNanos,
+              term.getNowNanos()));
     }
     if (!voter.getHostId().equals(reading.getHostId())) {
       storeVoters(List.of(voter.toBuilder().setHostId(reading.getHostId()).build()));

@@ -98,6 +98,11 @@ public final class ClusterClock {
   /** The monotonic time that all readings of the last vote follow. */
   private long voteStartMicros;
 
+  /** As {@link #voteStartMicros}, for the last vote that has bounded the lag. */
+  private long majorityVoteStartMicros = Long.MIN_VALUE;
+
+  private long lagToleranceMicros = Long.MAX_VALUE;
+
   /** The lowest {@link #maxLagMicros} of this term: how far an earlier term's time can be ahead. */
   private long uncertaintyMicros = Long.MAX_VALUE;
 
@@ -270,6 +275,11 @@ public final class ClusterClock {
         .build();
   }
 
+  /** Returns how far a server's time may be behind under every table's age limits. */
+  public long getLagToleranceMicros() {
+    return lagToleranceMicros;
+  }
+
   public boolean hasUnconfirmedStep() {
     return isAvailable() && computeTimes().hasUnconfirmedStep();
   }
@@ -326,8 +336,11 @@ public final class ClusterClock {
    * Adds the times to {@code heartbeat}. It requires {@link #isAvailable}.
    *
    * @param maxMonotonicLeadMicros bounds this process's monotonic clock minus the receiver's
+   * @param leadFallMicros when that bound last fell. An earlier vote may lack a pause of this
+   *     machine
    */
-  public void attachTimes(HeartbeatRequest.Builder heartbeat, long maxMonotonicLeadMicros) {
+  public void attachTimes(
+      HeartbeatRequest.Builder heartbeat, long maxMonotonicLeadMicros, long leadFallMicros) {
     ClusterTimes times = computeTimes();
     heartbeat
         .setClockSequence(++lastSequence)
@@ -343,7 +356,7 @@ public final class ClusterClock {
         .setMaxLatestTimeLagMicros(steps.getOffsets().computeMaxLatestLagMicros(times.nowMicros()))
         .addAllLifetimeExtensions(steps.listExtensions())
         .setMaxProtectedTimestampMicros(times.maxProtectedTimestampMicros());
-    if (hasSynchronized()) {
+    if (hasSynchronized() && majorityVoteStartMicros >= leadFallMicros) {
       heartbeat.setMaxClockOffsetMicros(offsetMicros + uncertaintyMicros + maxMonotonicLeadMicros);
     }
   }
@@ -369,6 +382,9 @@ public final class ClusterClock {
     term.schedule(EARLY_VOTE_INTERVAL, () -> voteEarly(EARLY_VOTE_COUNT));
     term.runPeriodically(term.getSetting(MasterSettings.HEARTBEAT_INTERVAL), this::runVote);
     term.runPeriodically(AGE_CHECK_INTERVAL, this::confirmAgedSteps);
+    term.runPeriodically(
+        AGE_CHECK_INTERVAL,
+        () -> lagToleranceMicros = StepTolerance.computeLagMicros(store.getState()));
     term.schedule(
         MAJORITY_TIMEOUT,
         () -> {
@@ -438,6 +454,7 @@ public final class ClusterClock {
     boolean wasSynchronized = hasSynchronized();
     if (maxLagMicros <= MAX_SYNCHRONIZED_LAG_MICROS) {
       state = State.SYNCHRONIZED;
+      majorityVoteStartMicros = voteStartMicros;
     }
     if (!wasSynchronized) {
       recordDowntime();
@@ -447,6 +464,12 @@ public final class ClusterClock {
       steps.getOffsets().advanceAges(elapsedMicros);
       recordedOffsetMicros +=
           ClockBounds.clampToDrift(offsetMicros - recordedOffsetMicros, elapsedMicros);
+    }
+    if (!hasStepped
+        && steps.hasSuspendRemainder()
+        && voteStartMicros >= lastStepMicros.orElse(Long.MIN_VALUE)
+        && voters.listUnresponsiveNames().isEmpty()) {
+      steps.discardSuspendRemainder();
     }
     boolean followsReboot = applyRebootBeforeStep();
     boolean hasChanged =
@@ -487,6 +510,8 @@ public final class ClusterClock {
     var downtime =
         new Downtime(offsetMicros - initialOffsetMicros, getMonotonicMicros() + offsetMicros);
     Optional<BootClocks.Measurement> proof = measureDowntime(downtime);
+    // The downtime includes the pauses so far, so they must prove no later step.
+    var _ = voters.consumePauseMicros(Long.MAX_VALUE);
     recordedOffsetMicros = offsetMicros;
     unmeasuredDowntime = proof.isPresent() ? Optional.empty() : Optional.of(downtime);
     provedDowntimeMicros = recordUnprovedPart(downtime, proof);
@@ -563,6 +588,7 @@ public final class ClusterClock {
     if (steps.getOffsets().isEmpty()) {
       unmeasuredDowntime = Optional.empty();
       lastStepMicros = OptionalLong.empty();
+      steps.discardSuspendRemainder();
     }
   }
 
@@ -584,12 +610,17 @@ public final class ClusterClock {
 
   private void recordStep() {
     long nowMicros = getMonotonicMicros() + offsetMicros;
-    long stepMicros = offsetMicros - recordedOffsetMicros;
+    long provedMicros = voters.consumePauseMicros(Math.max(0, offsetMicros - recordedOffsetMicros));
+    long stepMicros = offsetMicros - recordedOffsetMicros - provedMicros;
+    long suspendMicros = suspendDetector.consumeSuspendMicros() - provedMicros;
     recordedOffsetMicros = offsetMicros;
     unmeasuredDowntime = Optional.empty();
+    if (!ClusterTimes.isStep(stepMicros)) {
+      return;
+    }
     LOGGER.warn("Cluster time has stepped by {} ms", stepMicros / 1_000);
     // One hardware clock sets both clocks after a suspend, so their agreement proves nothing.
-    steps.recordStep(stepMicros, suspendDetector.consumeSuspendMicros(), nowMicros);
+    steps.recordStep(stepMicros, suspendMicros, nowMicros);
     lastStepMicros = OptionalLong.of(getMonotonicMicros());
   }
 

@@ -71,10 +71,29 @@ final class LifetimeExtensionTracker {
       entries.add(
           Entry.newBuilder().setExtension(extension).setMaxSizeMicros(maxErrorMicros).build());
     }
+    limitEntryCount();
+    recordFall(before, after);
+  }
+
+  /**
+   * Records a step by the rest of a suspend that ended at {@code resumeMicros}. That time has
+   * passed for earlier cells, and only the timestamps since then are behind.
+   */
+  void recordLateSuspend(long resumeMicros, ClusterTimes before, long sizeMicros) {
+    var extension =
+        LifetimeExtension.newBuilder()
+            .setStartMicros(resumeMicros - START_MARGIN_MICROS)
+            .setEndMicros(before.latestMicros())
+            .setSizeMicros(sizeMicros);
+    entries.add(
+        Entry.newBuilder().setExtension(extension).setMaxSizeMicros(Long.MAX_VALUE).build());
+    limitEntryCount();
+  }
+
+  private void limitEntryCount() {
     if (entries.size() > MAX_ENTRY_COUNT) {
       mergeNearestEntries();
     }
-    recordFall(before, after);
   }
 
   /** Records that the latest time has fallen, so that it may be behind by the difference. */

@@ -15,6 +15,14 @@ final class StepTolerance {
 
   private StepTolerance() {}
 
+  /** Returns 1% of the shortest age limit of any table, or {@code Long.MAX_VALUE}. */
+  static long computeLagMicros(MetadataState state) {
+    return AgeLimits.computeToleranceMicros(
+        state.getTables().stream()
+            .mapToLong(table -> AgeLimits.findShortestMicros(table.getSchema()))
+            .reduce(Long.MAX_VALUE, Math::min));
+  }
+
   /**
    * Returns 1% of the shortest lifetime that the step can shorten. Changes and undo snapshots have
    * no explicit timestamps, so it shortens theirs only if they outlast {@code stepDelayMicros}.

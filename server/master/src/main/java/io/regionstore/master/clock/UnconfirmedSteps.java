@@ -13,6 +13,12 @@ final class UnconfirmedSteps {
   private final PreviousClockOffsets offsets;
   private final LifetimeExtensionTracker extensions;
 
+  /** The part of a measured suspend that the time lacks, because some hosts have yet to resume. */
+  private long suspendRemainderMicros;
+
+  /** The trusted time after the step that left that remainder. */
+  private long resumeMicros;
+
   UnconfirmedSteps(ClockState stored, long stepDelayMicros) {
     offsets = new PreviousClockOffsets(stored.getOffsets(), stepDelayMicros);
     extensions = new LifetimeExtensionTracker(stored.getLifetimeExtensions());
@@ -41,11 +47,44 @@ final class UnconfirmedSteps {
    * @param measuredSuspendMicros one boot clock can be wrong, so it explains at most the step
    */
   void recordStep(long stepMicros, long measuredSuspendMicros, long nowMicros) {
-    long suspendMicros =
-        ClusterTimes.filterForwardStep(Math.min(stepMicros, measuredSuspendMicros));
-    if (suspendMicros != 0 && !ClusterTimes.isStep(stepMicros - suspendMicros)) {
-      suspendMicros = stepMicros;
+    long lateMicros = selectExplainedPart(stepMicros, suspendRemainderMicros);
+    if (lateMicros != 0) {
+      ClusterTimes before = offsets.computeTimes(nowMicros - stepMicros);
+      offsets.recordSuspend(lateMicros, nowMicros);
+      extensions.recordLateSuspend(resumeMicros, before, lateMicros);
+      suspendRemainderMicros = ClusterTimes.filterForwardStep(suspendRemainderMicros - lateMicros);
     }
+    if (lateMicros != stepMicros) {
+      recordSuspendAndJump(stepMicros - lateMicros, measuredSuspendMicros, nowMicros);
+    }
+    long unusedMicros =
+        ClusterTimes.filterForwardStep(
+            measuredSuspendMicros - Math.max(0, stepMicros - lateMicros));
+    if (unusedMicros != 0) {
+      suspendRemainderMicros += unusedMicros;
+      resumeMicros = offsets.computeTimes(nowMicros).trustedMicros();
+    }
+  }
+
+  boolean hasSuspendRemainder() {
+    return suspendRemainderMicros != 0;
+  }
+
+  /** Every host has voted, so a later step is no part of the suspend. */
+  void discardSuspendRemainder() {
+    suspendRemainderMicros = 0;
+  }
+
+  /** Returns the part of a step that {@code measuredMicros} explains, to within the drift. */
+  private static long selectExplainedPart(long stepMicros, long measuredMicros) {
+    long partMicros = ClusterTimes.filterForwardStep(Math.min(stepMicros, measuredMicros));
+    return partMicros == 0 || ClusterTimes.isStep(stepMicros - partMicros)
+        ? partMicros
+        : stepMicros;
+  }
+
+  private void recordSuspendAndJump(long stepMicros, long measuredSuspendMicros, long nowMicros) {
+    long suspendMicros = selectExplainedPart(stepMicros, measuredSuspendMicros);
     long jumpMicros = stepMicros - suspendMicros;
     if (suspendMicros != 0) {
       offsets.recordSuspend(suspendMicros, nowMicros);

@@ -1,5 +1,6 @@
 package io.regionstore.master.membership;
 
+import io.regionstore.master.clock.ClusterClock;
 import io.regionstore.master.term.MasterTerm;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -8,6 +9,9 @@ import java.util.concurrent.CompletableFuture;
  * Applies a verdict only while a region server responds to this master. Otherwise the fault may be
  * this master's own, and the fence would stop regions that have no other owner to go to. The server
  * then keeps its incarnation, and counts as unreachable until it responds.
+ *
+ * <p>A paused machine's clocks omit the pause, so such a server would resume with a time that is
+ * behind by its silence. The verdict therefore applies once that matters to an age limit.
  */
 final class FenceGate {
   /** When a partition heals, the other servers get this long to follow the first that responds. */
@@ -17,6 +21,8 @@ final class FenceGate {
   private final ServerRegistry registry;
   private final FailureDetector detector;
   private final ServerDiscovery discovery;
+  private final ClusterClock clock;
+  private final long startNanos;
   private long lastIsolationNanos;
   private int waitingChangeCount;
 
@@ -24,7 +30,10 @@ final class FenceGate {
       MasterTerm term,
       ServerRegistry registry,
       FailureDetector detector,
-      ServerDiscovery discovery) {
+      ServerDiscovery discovery,
+      ClusterClock clock) {
+    this.clock = clock;
+    startNanos = term.getNowNanos();
     this.term = term;
     this.registry = registry;
     this.detector = detector;
@@ -42,12 +51,18 @@ final class FenceGate {
     if (!detector.hasResponsivePeer()) {
       lastIsolationNanos = term.getNowNanos();
     }
-    if ((waitingChangeCount > 0 && !discovery.isRunning(server.getProcessAddress()))
+    if (((waitingChangeCount > 0 || mayHaveStaleTime(server))
+            && !discovery.isRunning(server.getProcessAddress()))
         || term.getNowNanos() - lastIsolationNanos >= RECONNECTION_TIME.toNanos()) {
       registry.declareDead(server, verdict.reason());
     } else {
       registry.markUnreachable(server, verdict.reason());
     }
+  }
+
+  private boolean mayHaveStaleTime(ServerSession server) {
+    long lastResponseNanos = registry.getProcess(server).getLastResponseNanos().orElse(startNanos);
+    return (term.getNowNanos() - lastResponseNanos) / 1_000 > clock.getLagToleranceMicros();
   }
 
   /**

@@ -205,7 +205,7 @@ final class HeartbeatSender {
     }
     // A server that has a map serves requests, so the first map goes with the cluster time.
     if (process.isJoined() && clock.isAvailable()) {
-      clock.attachTimes(request, process.getMaxMonotonicLeadMicros());
+      clock.attachTimes(request, process.getMaxMonotonicLeadMicros(), process.getLeadFallMicros());
       parts.propagator.attachUpdate(process, request);
     }
     return request.build();

@@ -1,5 +1,6 @@
 package io.regionstore.master.membership;
 
+import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.HeartbeatResponse;
 import io.regionstore.rpc.Address;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ final class ProcessSession {
 
   private HeartbeatResponse lastResponse = HeartbeatResponse.getDefaultInstance();
   private OptionalLong lastResponseNanos = OptionalLong.empty();
+  private long leadFallMicros = Long.MIN_VALUE;
   private double pausedShare;
 
   ProcessSession(Address address) {
@@ -39,6 +41,11 @@ final class ProcessSession {
   }
 
   void recordResponse(HeartbeatResponse response, long nowNanos) {
+    long leadMicros = nowNanos / 1_000 - response.getMonotonicClockMicros();
+    if (isJoined()
+        && ClusterTimes.filterForwardStep(getMaxMonotonicLeadMicros() - leadMicros) > 0) {
+      leadFallMicros = nowNanos / 1_000;
+    }
     if (lastResponseNanos.isPresent()) {
       long pauseNanos =
           Math.max(0, response.getExternalPauseNanos() - lastResponse.getExternalPauseNanos());
@@ -57,6 +64,17 @@ final class ProcessSession {
   /** Returns an upper bound on the master's monotonic clock minus that of this joined process. */
   long getMaxMonotonicLeadMicros() {
     return lastResponseNanos.orElseThrow() / 1_000 - lastResponse.getMonotonicClockMicros();
+  }
+
+  /**
+   * Returns the monotonic time at which that bound last fell by a step, as after a master's pause.
+   */
+  long getLeadFallMicros() {
+    return leadFallMicros;
+  }
+
+  OptionalLong getLastResponseNanos() {
+    return lastResponseNanos;
   }
 
   /** Returns whether a stall of this process would delay many requests. */

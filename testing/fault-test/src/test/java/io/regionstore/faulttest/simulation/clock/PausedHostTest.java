@@ -1,0 +1,118 @@
+package io.regionstore.faulttest.simulation.clock;
+
+import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.regionstore.client.Retention;
+import io.regionstore.coordination.WallClockService;
+import io.regionstore.faulttest.simulation.Node;
+import io.regionstore.faulttest.simulation.Node.Role;
+import io.regionstore.protocol.ClusterMethods;
+import io.regionstore.simulation.NetworkRule;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The monotonic clocks of some hosts omit a pause or a suspend, which others measure. */
+class PausedHostTest extends ClockScenario {
+  private static final Duration PAUSE = Duration.ofSeconds(60);
+
+  @Test
+  void pausedRegionServersBackdateNoPut() {
+    setRetention(SHORT_AGE_LIMIT);
+    script.put("other", "value");
+    List<Node> servers = script.cluster.getNodes(Role.REGION_SERVER);
+    NetworkRule rule =
+        script
+            .simulation
+            .getNetwork()
+            .dropMessages(NetworkRule.matchRequests(ClusterMethods.HEARTBEAT));
+
+    pauseMachines(servers);
+    CompletableFuture<Void> put = script.table.put("row", FAMILY, "q", "value");
+    script.simulation.runFor(Duration.ofSeconds(1));
+    rule.remove();
+    stepClocks(Duration.ZERO);
+
+    script.await(put);
+    assertThat(script.get("row")).contains("value");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void resumedMasterSetsNoTimeBack(boolean isSuspend) {
+    setRetention(SHORT_AGE_LIMIT);
+    script.put("row", "expired");
+    Node master = stopStandby();
+    // The master learns of the pause from the heartbeats before it reads the other clocks.
+    script
+        .simulation
+        .getNetwork()
+        .dropMessages(NetworkRule.matchRequests(WallClockService.READ_WALL_CLOCK));
+
+    pauseMachines(List.of(master));
+    if (isSuspend) {
+      master.getBootClock().addSuspend(PAUSE);
+      master.setClockOffset(Duration.ZERO);
+    }
+
+    for (int index = 0; index < 100; index++) {
+      script.simulation.runFor(Duration.ofMillis(30));
+      assertThat(script.get("row")).isEmpty();
+    }
+  }
+
+  @Test
+  void pauseOfMasterExtendsNoLifetime() {
+    setRetention(SHORT_AGE_LIMIT);
+    restartCluster(Duration.ZERO);
+    Node master = stopStandby();
+    script.put("row", "expired");
+
+    pauseMachines(List.of(master));
+    stepClocks(Duration.ZERO);
+
+    assertThat(script.get("row")).isEmpty();
+  }
+
+  @Test
+  void suspendThatVoteFollowsInTwoStepsExtendsOnlyPutsBetweenThem() {
+    setRetention(Retention.keepFor(Duration.ofMinutes(90)));
+    suspendMachines(Duration.ofHours(8));
+    script.put("earlier", "expired");
+    script.cluster.getNodes().forEach(node -> node.getBootClock().addSuspend(Duration.ofHours(4)));
+    // This host has yet to resume.
+    script.cluster.getNodes(Role.FILE_SERVER).getFirst().getProcess().pause();
+    stepClocks(Duration.ofHours(9));
+    script.put("row", "value");
+
+    stepClocks(Duration.ofHours(12));
+
+    assertThat(script.get("earlier")).isEmpty();
+    assertThat(script.get("row")).contains("value");
+  }
+
+  /** Returns the active master. */
+  private Node stopStandby() {
+    Node master = script.cluster.getActiveMaster();
+    script.cluster.getNodes(Role.MASTER).stream()
+        .filter(node -> !node.equals(master))
+        .forEach(node -> node.getProcess().kill());
+    return master;
+  }
+
+  /** Stops the processes and all clocks of {@code nodes} for {@link #PAUSE}. */
+  private void pauseMachines(List<Node> nodes) {
+    nodes.forEach(node -> node.getProcess().pause());
+    script.simulation.runFor(PAUSE);
+    for (Node node : nodes) {
+      node.getProcess().omitMonotonicTime(PAUSE);
+      node.getBootClock().addRunningTime(PAUSE.negated());
+      node.setClockOffset(PAUSE.negated());
+      node.getProcess().resume();
+    }
+  }
+}
