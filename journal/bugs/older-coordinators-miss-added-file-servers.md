@@ -11,7 +11,7 @@ By induction, every write after a copy leaves evidence in two domains that the c
 The witnesses also suffice if they are all servers that are not declared lost. Older coordinators can then run only on disks that the current ones have given up.
 The server's record names an incomplete join, so a restart does not end it.
 
-On real processes, the earlier build returned one of two rows under the copy, and no scan succeeded on the current directories. Now the put waits until two old servers return, the copy serves nothing, and both rows are read.
+On real processes, the earlier build returned one of two rows under the copy, and no scan succeeded on the current directories. Now the put waits until two old servers return, the copy serves nothing, and both rows are read. Two new servers also joined a cluster of 0.4.0, and took writes.
 
 | rejected by reasoning | reason |
 | --- | --- |
@@ -30,10 +30,11 @@ A model's reading listed them as leads.
 
 | way | fix | test |
 | --- | --- | --- |
-| A paused or partitioned file server outlives the restore, and reports that the check has passed | That evidence expires after 4 s without a call or a disk epoch (`RestartCheckEvidence`) | `CoordinatorRollbackTest#keepsRowsIfPausedFileServersOutliveRestore` |
-| A client outlives the restore, and has passed the check | While two servers are absent, each check also compares up to 8 of their last statuses with the catalog, in the same request | `#deletesNothingThroughClientThatOutlivesRestore` |
+| A paused or partitioned file server outlives the restore, and reports that the check has passed | That evidence expires after 4 s without a call or a disk epoch (`RestartCheckEvidence`) | `ClusterRestartCheckTest#waitsOnlyIfSurvivingServerWasIsolated` |
+| A client outlives the restore, and has passed the check | While two servers are absent, each check also compares up to 8 of their last statuses with the catalog, in the same request | `CoordinatorRollbackTest#deletesNothingThroughClientThatOutlivesRestore` |
 | Any status of a file server of 0.4.0 ended the wait | It does so only if no later release responds | `ClusterRestartCheckTest` |
 
+A test of the first with a whole cluster and paused servers passed without the fix too, and was removed. None of the three was run on real processes.
 The last has a cost during a rolling upgrade with undeclared dead servers in two domains: a new master or region server waits until a running one has sent a catalog version to an upgraded server.
 Repeating the check after every outage of the coordinators was rejected: with two dead servers, each election would stop the cluster.
 

@@ -7,9 +7,12 @@ import io.regionstore.fileservice.wire.ServerStatus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A file server of release 0.4.0 does not report whether it has received a catalog version. */
+/** Which responses end the wait for two absent file servers. */
 class ClusterRestartCheckTest {
+  /** Release 0.4.0 does not report whether it has received a catalog version. */
   private static final ServerStatus EARLIER_RELEASE_STATUS = ServerStatus.getDefaultInstance();
 
   private final SimulatedFileCluster cluster = new SimulatedFileCluster(1, 3);
@@ -30,6 +33,28 @@ class ClusterRestartCheckTest {
     cluster.runForSeconds(3);
 
     assertThat(check).isCompleted();
+  }
+
+  /** The coordinators may have been restored during the pause, but not while they responded. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void waitsOnlyIfSurvivingServerWasIsolated(boolean isPaused) {
+    SimulatedFileCluster.Client client = cluster.startClient();
+    cluster.await(client.files().advanceAllCatalogVersions());
+    cluster.runForSeconds(1);
+    client.process().kill();
+    cluster.nodes.subList(0, 2).forEach(node -> node.process.kill());
+    if (isPaused) {
+      cluster.nodes.getLast().process.pause();
+    }
+    cluster.runForSeconds(10);
+    cluster.nodes.getLast().process.resume();
+
+    CompletableFuture<Void> check = cluster.startClient().files().advanceCatalogVersions();
+    cluster.runForSeconds(3);
+
+    assertThat(check).isDone();
+    assertThat(check.isCompletedExceptionally()).isEqualTo(isPaused);
   }
 
   private CompletableFuture<Void> checkWithEarlierRelease() {

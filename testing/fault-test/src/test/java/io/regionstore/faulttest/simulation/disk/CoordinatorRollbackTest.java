@@ -336,30 +336,6 @@ class CoordinatorRollbackTest {
   }
 
   @Test
-  void keepsRowsIfPausedFileServersOutliveRestore() throws IOException {
-    script = createClusterWithFileServers(1, 30, "1MiB");
-    script.put("first", "value");
-    script.simulation.runFor(Duration.ofSeconds(3));
-    var oldRecords = script.simulation.getCoordination().takeSnapshot();
-    List<Node> olderServers = listServersOfFiles(oldRecords);
-    olderServers.forEach(node -> node.getProcess().pause());
-    script.simulation.runFor(Duration.ofSeconds(10));
-    script.put("later", "value");
-    killNodes(script.cluster.getNodes().stream().filter(not(olderServers::contains)).toList());
-    var currentRecords = script.simulation.getCoordination().takeSnapshot();
-
-    script.simulation.getCoordination().restoreSnapshot(oldRecords);
-    olderServers.forEach(node -> node.getProcess().resume());
-    script.cluster.getNodes(Node.Role.MASTER).forEach(Node::start);
-    script.cluster.getNodes(Node.Role.REGION_SERVER).forEach(Node::start);
-    script.simulation.runFor(Duration.ofSeconds(30));
-
-    assertScanFails();
-    returnToCurrentRecords(currentRecords, olderServers);
-    assertThat(script.scanKeys(Scan.ALL)).containsExactly("first", "later");
-  }
-
-  @Test
   void deletesNothingThroughClientThatOutlivesRestore() {
     script = createClusterWithFileServers(1, 6, "1MiB");
     List<Node> servers = script.cluster.getNodes(Node.Role.FILE_SERVER);
