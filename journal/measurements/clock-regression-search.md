@@ -47,7 +47,9 @@ So "no error that is harmless in 0.3.0 loses a cell" holds in this search for up
 ## The client of 0.3.0 after a power loss
 
 Its first id is ahead by the downtime. It reports any rejection of a retry as an unknown outcome, so only the admission of that id would help. Advancing the uptime by the downtime would let a wall clock expire deduplication records.
-Admitting it without that makes the region's writes search its record for the length of the downtime, by the code. That cost is unmeasured, and is the lead to try. The outcome is safe, and has an `expected-failure` test.
+Admitting it without that makes the region's writes search its record for the length of the downtime, by the code. That cost is unmeasured.
+Admitting row writes with ids up to cluster time was tried: the id was accepted, and the other tests of operation ids and erasure passed. It was reverted. That bound grows with every power loss and with clocks that are ahead, so by the code one id would keep its record, and prevent the drop of its expired file, for that long.
+`ErasurePolicy` also erases the result of such an id, which is an unknown outcome again. The present outcome is safe, and has an `expected-failure` test.
 
 ## Checks without a find
 

@@ -14,7 +14,6 @@ import io.regionstore.master.store.TableRecord;
 import io.regionstore.master.term.KeyedSequencer;
 import io.regionstore.protocol.AlterTableRequest;
 import io.regionstore.protocol.CloneSnapshotRequest;
-import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.CreateTableRequest;
 import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.Empty;
@@ -248,32 +247,6 @@ public final class TableAdmin {
             StreamHistories.addRestart(schema, drawRestartId());
           }
         });
-  }
-
-  /** Lowers each start of a stream that clocks have dated while they were ahead. */
-  public CompletableFuture<Void> lowerStreamStarts() {
-    return Futures.awaitAll(
-        List.copyOf(state.getTables()).stream()
-            .map(TableRecord::getSchema)
-            .filter(this::hasStreamStartInFuture)
-            .map(
-                found ->
-                    updateSchema(
-                        found.getName(),
-                        schema -> {
-                          if (hasStreamStartInFuture(schema.build())) {
-                            schema.setChangeStreamStartMicros(clock.estimateTimeMicros());
-                          }
-                        }))
-            .toList());
-  }
-
-  private boolean hasStreamStartInFuture(TableSchema schema) {
-    long startMicros = schema.getChangeStreamStartMicros();
-    return startMicros != StreamHistories.PENDING_START_MICROS
-        && ClusterTimes.filterForwardStep(startMicros - clock.estimateTimeMicros()) > 0
-        && clock.isSynchronized()
-        && !clock.hasUnconfirmedStep();
   }
 
   private <T> CompletableFuture<T> awaitVisible(T result) {
