@@ -2,8 +2,10 @@ package io.regionstore.gateway;
 
 import io.grpc.Attributes;
 import io.grpc.ServerTransportFilter;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.Set;
 
 /**
  * What the calls of one connection use. The gateway keeps memory and permits for connections that
@@ -22,6 +24,9 @@ final class ConnectionUsage {
 
   /** The pages that wait for their regular pool, and may move to the spare one. */
   final SequencedSet<PageReservation> waitingPages = new LinkedHashSet<>();
+
+  /** Its queries that have taken, or wait for, a part of {@link GatewayMemory#groups}. */
+  final Set<QueryMemory> regularGroupAttempts = new HashSet<>();
 
   /** The fixed cost and the unparsed requests of its writes. */
   long writeBytes;

@@ -42,7 +42,7 @@ final class GatewayMemory {
    */
   final WeightedSemaphore groups;
 
-  /** The groups that {@link #groups} has no space for. Each connection may hold a quarter. */
+  /** The groups that {@link #groups} has no space for. */
   final WeightedSemaphore spareGroups;
 
   final WeightedSemaphore unsentResponses;

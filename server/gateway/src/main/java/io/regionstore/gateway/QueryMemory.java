@@ -27,7 +27,7 @@ final class QueryMemory implements AggregateMemory {
 
   private long reservedGroupBytes;
 
-  /** If not 0, the attempt holds its groups in the spare pool, where they cannot grow. */
+  /** If not 0, the attempt holds its groups in the spare pool. */
   private long spareGroupBytes;
 
   private boolean isExceeded;
@@ -52,21 +52,37 @@ final class QueryMemory implements AggregateMemory {
   void acquireBytes(Executor loop, Runnable callback) {
     reservedGroupBytes = minGroupBytes;
     Runnable acquirePage = () -> pageReservation.acquireBytes(minPageBytes, loop, callback);
-    if ((!memory.groups.hasWaiters() && groupReservation.tryResize(minGroupBytes))
-        || tryReserveSpareGroups()) {
+    if (minGroupBytes == 0) {
+      acquirePage.run();
+    } else if (!memory.groups.hasWaiters() && groupReservation.tryResize(minGroupBytes)) {
+      usage.regularGroupAttempts.add(this);
+      acquirePage.run();
+    } else if (tryGrowSpareGroups(minGroupBytes / 2)) {
       acquirePage.run();
     } else {
+      usage.regularGroupAttempts.add(this);
       groupReservation.acquireBytes(minGroupBytes, loop, acquirePage);
     }
   }
 
-  private boolean tryReserveSpareGroups() {
-    if (usage.spareGroupBytes + minGroupBytes > memory.spareGroups.getCapacityBytes() / 4
-        || !spareGroupReservation.tryResize(minGroupBytes)) {
+  /**
+   * A connection gets three quarters of what the others leave, so some memory always remains. One
+   * that uses the regular pool too may have caused the shortage, and gets a quarter.
+   */
+  private boolean tryGrowSpareGroups(long sizeBytes) {
+    long growthBytes = Math.max(0, sizeBytes - spareGroupBytes);
+    long availableBytes =
+        memory.spareGroups.getCapacityBytes()
+            - memory.spareGroups.getUsedBytes()
+            + usage.spareGroupBytes;
+    long maxBytes = availableBytes / 4 * (usage.regularGroupAttempts.isEmpty() ? 3 : 1);
+    if (growthBytes > 0
+        && (usage.spareGroupBytes + growthBytes > maxBytes
+            || !spareGroupReservation.tryResize(sizeBytes))) {
       return false;
     }
-    spareGroupBytes = minGroupBytes;
-    usage.spareGroupBytes += spareGroupBytes;
+    spareGroupBytes += growthBytes;
+    usage.spareGroupBytes += growthBytes;
     return true;
   }
 
@@ -84,25 +100,35 @@ final class QueryMemory implements AggregateMemory {
     if (isReleased) {
       return false;
     }
-    long newBytes = Math.max(minGroupBytes, sizeBytes - MAX_UNRESERVED_GROUP_BYTES);
-    long capacityBytes = memory.groups.getCapacityBytes();
-    boolean yieldsToWaiters =
-        newBytes > reservedGroupBytes
-            && (isPrefetch || reservedGroupBytes == 0)
-            && memory.groups.hasWaiters();
+    long neededBytes = sizeBytes - MAX_UNRESERVED_GROUP_BYTES;
     if (spareGroupBytes > 0
-        ? newBytes <= spareGroupBytes
-        : !yieldsToWaiters
-            && groupReservation.tryResize(newBytes, capacityBytes / (isPrefetch ? 2 : 1))) {
-      reservedGroupBytes = newBytes;
+        ? (isPrefetch ? neededBytes <= spareGroupBytes : tryGrowSpareGroups(neededBytes))
+        : tryResizeRegularGroups(Math.max(minGroupBytes, neededBytes), isPrefetch)) {
       return true;
     }
     if (!isPrefetch) {
       isExceeded = true;
       // The doubling bounds the repeated work by that of the last attempt.
-      minGroupBytes = 2 * newBytes;
+      minGroupBytes = 2 * neededBytes;
     }
     return false;
+  }
+
+  private boolean tryResizeRegularGroups(long sizeBytes, boolean isPrefetch) {
+    boolean yieldsToWaiters =
+        sizeBytes > reservedGroupBytes
+            && (isPrefetch || reservedGroupBytes == 0)
+            && memory.groups.hasWaiters();
+    if (yieldsToWaiters
+        || !groupReservation.tryResize(
+            sizeBytes, memory.groups.getCapacityBytes() / (isPrefetch ? 2 : 1))) {
+      return false;
+    }
+    reservedGroupBytes = sizeBytes;
+    if (sizeBytes > 0) {
+      usage.regularGroupAttempts.add(this);
+    }
+    return true;
   }
 
   /** Returns whether this attempt has needed more memory than was free. */
@@ -120,6 +146,7 @@ final class QueryMemory implements AggregateMemory {
     pageReservation.releaseBytes();
     groupReservation.releaseBytes();
     spareGroupReservation.releaseBytes();
+    usage.regularGroupAttempts.remove(this);
     usage.spareGroupBytes -= spareGroupBytes;
     spareGroupBytes = 0;
   }

@@ -26,7 +26,11 @@ class QueryMemoryTest {
 
     assertThat(startedAttempts).contains(attempt);
     assertThat(attempt.tryResize(4 << 20, /* isPrefetch= */ false)).isTrue();
-    assertThat(attempt.tryResize(8 << 20, /* isPrefetch= */ false)).isFalse();
+    assertThat(attempt.tryResize(14 << 20, /* isPrefetch= */ false)).isTrue();
+    QueryMemory thirdAttempt = restartWithGroups(new ConnectionUsage(), 2 << 20);
+    assertThat(startedAttempts).contains(thirdAttempt);
+    thirdAttempt.releaseBytes();
+    assertThat(attempt.tryResize(20 << 20, /* isPrefetch= */ false)).isFalse();
     attempt.releaseBytes();
     assertThat(otherUsage.spareGroupBytes).isZero();
     assertThat(memory.spareGroups.getUsedBytes()).isEqualTo(busyUsage.spareGroupBytes);
