@@ -9,8 +9,8 @@ import java.util.Optional;
  * @param expiryTime empty for a requested snapshot, and until the hosts have confirmed cluster time
  * @param sizeBytes the stored size of its rows in one replica, which it may share with tables and
  *     other snapshots
- * @param isComplete false if regions were unavailable for an undo snapshot, which may then lack
- *     their unflushed writes
+ * @param isComplete false only for an undo snapshot that an earlier release took while regions were
+ *     unavailable. It may lack their unflushed writes
  */
 public record SnapshotInfo(
     long id,
