@@ -30,6 +30,8 @@ With the rewind, both scripts pass. 68 task restarts with pauses under `group.pr
 
 An idle task polls every 50 ms instead of once per commit interval, and each revocation adds a commit. The throughput was not measured again.
 
+The third tester's script pauses the connector about eight times a second while tasks restart. In one run of 90 s per group protocol, no record was lost in 144 to 148 restarts. No task failed with the cooperative protocol, 27 with the eager one, and 125 with `group.protocol=consumer`. Some of the last were in Kafka's own `clearOffsets`, which had failed 98 in the tester's run.
+
 ## Tests
 
 `SinkTaskTest#rewindsAssignedPartitionsIfNoPutFollowsRevocation`, `#rewindsNoPartitionIfPutFollowsRevocation`, `#failsIfRecordsFollowRevocationAndInterruptedAssignment` and `#resumesReassignedPartitionAfterBufferDrainsDuringRebalance`.

@@ -6,8 +6,10 @@ import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.connect.data.SchemaAndValue;
 import org.apache.kafka.connect.data.Struct;
@@ -38,11 +40,25 @@ final class AlteredNumbers {
 
   AlteredNumbers(SinkRecord record) {
     ConsumedRecords.findConsumedRecord(record)
+        .filter(
+            consumed ->
+                mayHaveAlteredNumber(consumed.key()) || mayHaveAlteredNumber(consumed.value()))
         .ifPresent(
             consumed -> {
-              addLiterals(consumed.key());
-              addLiterals(consumed.value());
+              var decimalLiterals = new ArrayList<String>();
+              addLiterals(consumed.key(), decimalLiterals);
+              addLiterals(consumed.value(), decimalLiterals);
+              decimalLiterals.forEach(this::markIfAmbiguous);
             });
+  }
+
+  /** A double does not tell from which of two different literals it was converted. */
+  private void markIfAmbiguous(String literal) {
+    double converted = Double.parseDouble(literal);
+    BigDecimal inexact = decimalsByConvertedValue.get(converted);
+    if (inexact != null && inexact.compareTo(new BigDecimal(literal)) != 0) {
+      literalsByConvertedValue.put(converted, inexact.toString());
+    }
   }
 
   /** Throws {@link DataException} if {@code value} is or contains an altered number. */
@@ -82,8 +98,8 @@ final class AlteredNumbers {
     literalsByConvertedValue.put(converted, literal);
   }
 
-  private void addLiterals(byte @Nullable [] bytes) {
-    if (bytes == null || !mayHaveAlteredNumber(bytes)) {
+  private void addLiterals(byte @Nullable [] bytes, List<String> decimalLiterals) {
+    if (bytes == null) {
       return;
     }
     try (JsonParser parser = JSON.createParser(bytes)) {
@@ -91,8 +107,11 @@ final class AlteredNumbers {
         if (token == JsonToken.VALUE_NUMBER_INT
             && parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
           literalsByConvertedValue.put(parser.getBigIntegerValue().longValue(), parser.getText());
-        } else if (token == JsonToken.VALUE_NUMBER_FLOAT && !fitsDouble(parser.getText())) {
-          addInexactDecimal(parser.getText());
+        } else if (token == JsonToken.VALUE_NUMBER_FLOAT) {
+          decimalLiterals.add(parser.getText());
+          if (!fitsDouble(parser.getText())) {
+            addInexactDecimal(parser.getText());
+          }
         }
       }
     } catch (IOException notJson) {
@@ -101,7 +120,10 @@ final class AlteredNumbers {
   }
 
   /** Finds a long run of digits, or an exponent, so that most records are not parsed again. */
-  private static boolean mayHaveAlteredNumber(byte[] bytes) {
+  private static boolean mayHaveAlteredNumber(byte @Nullable [] bytes) {
+    if (bytes == null) {
+      return false;
+    }
     int runLength = 0;
     for (byte character : bytes) {
       if (runLength > 0 && (character == 'e' || character == 'E')) {

@@ -114,6 +114,16 @@ class RecordMapperTest {
     assertThat(mutation.takeSnapshot().packedMutations()).asString(UTF_8).contains(literal);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1234567890123456.7,1234567890123456.8", "0.3,0.29999999999999998"})
+  void rejectsTwoDecimalsThatBecomeOneDouble(String first, String second) {
+    var mapper = new RecordMapper(createConfig(Map.of(SinkConfig.KEY_FIELDS, "id")));
+    SinkRecord record = parseRecord("{\"id\":1,\"a\":%s,\"b\":%s}".formatted(first, second));
+
+    assertThatThrownBy(() -> mapper.createMutation(record))
+        .hasMessageContaining("the converter has changed the number");
+  }
+
   @Test
   void rejectsDateWithoutSeparatorsAsTimestamp() {
     assertThatThrownBy(() -> extractMicros("ms", "20270106080000"))

@@ -56,6 +56,7 @@ class SinkTaskTest {
   private Set<TopicPartition> assignedPartitions = Set.of(PARTITION);
   private final Map<TopicPartition, Long> rewindOffsets = new HashMap<>();
   private boolean isCommitRequested;
+  private boolean hasPollTimeout;
   private ErrantRecordReporter reporter;
 
   @BeforeAll
@@ -121,6 +122,40 @@ class SinkTaskTest {
     assertThat(client.getTable(NAME).get("outage#" + TIME_MILLIS).orElseThrow().getCells())
         .singleElement()
         .satisfies(cell -> assertThat(cell.getValueAsString()).isEqualTo("3"));
+  }
+
+  @Test
+  void limitsPollAfterStartPutAndCommit() {
+    for (Runnable step :
+        List.<Runnable>of(
+            this::startTask, () -> task.put(List.of()), () -> getCommittableOffset(0))) {
+      hasPollTimeout = false;
+      step.run();
+      assertThat(hasPollTimeout).isTrue();
+    }
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void resumesPartitionsIfWakeUpEndsPollWithFullBuffer() throws IOException {
+    properties.put(SinkConfig.BUFFER_BYTES, "1");
+    properties.put(SinkConfig.OPERATION_TIMEOUT, "120000");
+    startTask();
+    task.put(List.of(createRecord(PARTITION, 6, "connected", TIME_MILLIS, 1)));
+    await().pollInSameThread().until(() -> getCommittableOffset(7) == 7);
+    cluster.stop();
+    try {
+      task.put(List.of(createRecord(PARTITION, 7, "woken", TIME_MILLIS, 1)));
+      // The woken poll consumes the timeout, and Connect polls again without calling the task.
+      hasPollTimeout = false;
+    } finally {
+      cluster.start(new ClusterOptions());
+    }
+
+    await().until(() -> client.getTable(NAME).get("woken#" + TIME_MILLIS).isPresent());
+
+    assertThat(pausedPartitions).containsExactly(PARTITION);
+    assertThat(hasPollTimeout).isFalse();
   }
 
   @Test
@@ -437,7 +472,9 @@ class SinkTaskTest {
     }
 
     @Override
-    public void timeout(long timeoutMillis) {}
+    public void timeout(long timeoutMillis) {
+      hasPollTimeout = true;
+    }
 
     @Override
     public ErrantRecordReporter errantRecordReporter() {
