@@ -8,7 +8,8 @@ Each task creates a client, and a client that has not reached the cluster retrie
 
 ## Fix
 
-A task repeats its first contact for up to the operation timeout. The driver has already validated the seeds, and still fails at once.
+A task repeats its first contact for up to the operation timeout. The creation of the table has already validated the seeds, and still fails at once.
+Another tester found the same gap in the driver, which fetches the timestamp of a write after a shuffle. That, and the planning of a read, now connect as a task does.
 
 Passing the region servers' addresses to the tasks as further seeds was rejected: a new client trusts its seeds, and such an address can belong to another cluster by the time a task starts.
 
@@ -18,4 +19,4 @@ One lookup of the table per task, which was not measured.
 
 ## Tests
 
-`DataSourceFaultTest#startsTaskWhileItsOnlySeedRestarts`.
+`DataSourceFaultTest#startsTaskWhileItsOnlySeedRestarts` and `#startsWriteAfterShuffleWhileItsOnlySeedRestarts`.

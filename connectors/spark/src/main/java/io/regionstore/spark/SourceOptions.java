@@ -74,7 +74,8 @@ record SourceOptions(
 
   /**
    * Returns a client that has reached the cluster. A new client fails at once while its seeds
-   * restart, and Spark repeats a failed task without a delay. The driver has validated the seeds.
+   * restart, and Spark repeats a failed task without a delay. The creation of the table has
+   * validated the seeds.
    */
   RegionStoreClient connectTaskClient() {
     RegionStoreClient client = createClient();

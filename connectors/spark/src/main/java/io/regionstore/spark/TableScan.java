@@ -37,7 +37,7 @@ record TableScan(SourceOptions options, Layout layout, StructType readSchema, Li
     if (bounds.startMicros() >= bounds.endMicros()) {
       return new InputPartition[0];
     }
-    try (var client = options.createClient()) {
+    try (var client = options.connectTaskClient()) {
       long tableId = OperatorClient.fromClient(client).lookUpTableId(options.tableName());
       // The list is one snapshot of the metadata, so its ranges cover every key once.
       List<Range> regionRanges =

@@ -44,7 +44,7 @@ record TableWrite(
 
   /** The driver's clock may be wrong, and would then reorder the job and other clients' writes. */
   private long fetchTimestampMicros() {
-    try (RegionStoreClient client = options.createClient()) {
+    try (RegionStoreClient client = options.connectTaskClient()) {
       return OperatorClient.fromClient(client)
           .assignTimestampMicros(options.tableName())
           // Whole milliseconds are valid in tables of either granularity.

@@ -83,22 +83,39 @@ class DataSourceFaultTest extends SparkFixture {
   void startsTaskWhileItsOnlySeedRestarts() throws IOException {
     createTable("restarted", "b").put("c", FAMILY, "value", "1");
     client.getTable("restarted").put("a", FAMILY, "value", "1");
+    // One task reads both regions in turn, and connects for each.
+    Dataset<Row> rows = createReader("restarted").option("seeds", restartSeedAtKey("a")).load();
+
+    assertThat(injectFaults(rows).coalesce(1).collectAsList()).hasSize(2);
+    assertThat(faultsByKey).isEmpty();
+  }
+
+  @Test
+  void startsWriteAfterShuffleWhileItsOnlySeedRestarts() throws IOException {
+    createTable("shuffled").put("a", FAMILY, "value", "1");
+    String seed = restartSeedAtKey("a");
+    Dataset<Row> counts = injectFaults(createReader("shuffled").load()).groupBy("key").count();
+
+    createWriter(counts, "shuffled").option("seeds", seed).save();
+
+    assertThat(client.getTable("shuffled").get("a").orElseThrow().getCells()).hasSize(2);
+    assertThat(faultsByKey).isEmpty();
+  }
+
+  /** Returns the address of a master that restarts when a task reads {@code key}. */
+  private String restartSeedAtKey(String key) throws IOException {
     ProcessStatus seed =
         cluster.listProcesses().stream()
             .filter(process -> process.role() == Role.MASTER)
             .findFirst()
             .orElseThrow();
     faultsByKey.put(
-        "a",
+        key,
         () -> {
           cluster.signalProcess(seed.name(), Signal.KILL);
           cluster.startProcess(seed.name());
         });
-    // One task reads both regions in turn, and connects for each.
-    Dataset<Row> rows = createReader("restarted").option("seeds", seed.address().toString()).load();
-
-    assertThat(injectFaults(rows).coalesce(1).collectAsList()).hasSize(2);
-    assertThat(faultsByKey).isEmpty();
+    return seed.address().toString();
   }
 
   private static Dataset<Row> injectFaults(Dataset<Row> rows) {
