@@ -8,11 +8,13 @@ The command saved its start token before the first read.
 
 ## Fix
 
-It saves that token when the first batch has arrived, before it prints a change.
+A run that has created the token file from a start time deletes it if a region refuses that time before the reader has caught up.
+
+The first fix saved the token once a batch had arrived. Another tester showed that a batch can come from one region, while a later one refuses.
 
 ## Cost
 
-An unwritable token file is reported one read later.
+The corrected command prints the changes of the refused run again.
 
 ## Tests
 

@@ -65,17 +65,37 @@ final class ChangesCommand extends ClientCommand.ForTable {
       description = "Without a token, start at this position: ISO 8601, or microseconds.")
   private @Nullable Long startTimeMicros;
 
+  /** A token file that this run creates, until every region has accepted its start time. */
+  private @Nullable Path provisionalTokenFile;
+
   @Override
   void execute(RegionStoreClient client) throws IOException {
     Table table = client.getTable(tableName);
-    ChangeToken startToken = findStartToken(table);
-    boolean isStartTokenSaved = false;
+    if (startTimeMicros != null
+        && tokenFile != null
+        && !printsTokens
+        && Files.notExists(tokenFile)) {
+      provisionalTokenFile = tokenFile;
+    }
+    try {
+      printChanges(table, findStartToken(table));
+    } catch (InvalidRequestException failure) {
+      if (provisionalTokenFile != null
+          && failure.getReason() == InvalidRequestException.Reason.EXPIRED_CHANGE_TOKEN) {
+        Files.deleteIfExists(provisionalTokenFile);
+      }
+      throw failure;
+    }
+  }
+
+  private void printChanges(Table table, ChangeToken startToken) throws IOException {
+    if (!printsTokens) {
+      saveToken(startToken);
+    }
     long lastSaveNanos = System.nanoTime();
     for (ChangeBatch batch : table.readChanges(startToken)) {
-      // Only a batch shows that the servers accept startToken.
-      if (!isStartTokenSaved) {
-        saveToken(startToken);
-        isStartTokenSaved = true;
+      if (batch.isCaughtUp()) {
+        provisionalTokenFile = null;
       }
       for (Change change : batch.changes()) {
         ChangeResult result = ChangeResult.fromChange(change);
