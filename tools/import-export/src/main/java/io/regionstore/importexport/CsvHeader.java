@@ -86,13 +86,16 @@ record CsvHeader(
 
   /** Returns whether {@code fields} are this header again, as in concatenated files. */
   boolean isRepeatedBy(List<String> fields) {
-    return fields.size() == names.size()
-        && IntStream.range(0, names.size())
-            .allMatch(
-                index ->
-                    isSameName(fields.get(index), names.get(index))
-                        || (fields.get(index).isBlank()
-                            && names.get(index).equals(formatPositionalName(index))));
+    for (int index = 0; index < Math.max(fields.size(), names.size()); index++) {
+      // The two may differ in their trailing delimiters.
+      String field = index < fields.size() ? fields.get(index) : "";
+      String name = index < names.size() ? names.get(index) : "";
+      if (!isSameName(field, name)
+          && !(field.isBlank() && name.equals(formatPositionalName(index)))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns whether {@code fields} has the names of this header, but in another order. */

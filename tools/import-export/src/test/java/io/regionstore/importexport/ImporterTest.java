@@ -136,9 +136,11 @@ class ImporterTest {
     assertThat(messages).singleElement().asString().startsWith(expectedLineNumber + ": it has ");
   }
 
-  @Test
-  void countsNoFieldsOfRepeatedHeader() throws IOException {
-    readColumns("van,speed\nv1,1,\nv2,2,\nvan,speed\nv3,3,\n", "van");
+  @ParameterizedTest
+  @CsvSource({"'',''", "'',','", "',',''"})
+  void countsNoFieldsOfRepeatedHeader(String firstEnd, String secondEnd) throws IOException {
+    readColumns(
+        "van,speed%s\nv1,1,\nv2,2,\nvan,speed%s\nv3,3,\n".formatted(firstEnd, secondEnd), "van");
 
     assertThat(rows).containsExactly("v1 speed=1", "v2 speed=2", "v3 speed=3");
     assertThat(messages).singleElement().asString().endsWith("it repeats the header");
