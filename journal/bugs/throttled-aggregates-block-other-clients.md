@@ -8,11 +8,13 @@ One query could reserve the whole pool of groups, and keep it while it waited fo
 
 ## Fix
 
-A spare pool of 1/32 of the heap serves the attempts that the regular pool has no space for, and a connection gets at most a quarter of it. That is 6 MiB with the smallest heap. An aggregate that needs more than half of that can still wait for the regular pool, because a refused attempt asks for twice its size.
+A spare pool of 1/32 of the heap serves the attempts that the regular pool has no space for, and an attempt can grow in it. A connection gets three quarters of what the others leave, which is up to 18 MiB with the smallest heap, or a quarter if it uses the regular pool too. An aggregate that needs more, as one with very many time buckets, still waits for the regular pool.
+
+The first fix gave each connection a fixed quarter, and asked for twice the refused size. A second tester's queries of 10,000 and 50,000 series then timed out intermittently. In a rerun of that script, all six queries took at most 1.1 s.
 
 ## Cost
 
-The gateway can use 1/32 of its heap more. Such a query restarts once for each doubling of its groups.
+The gateway can use 1/32 of its heap more. Such a query restarts once.
 
 ## Tests
 

@@ -1,0 +1,22 @@
+# What the fixes after 0.4.0 cost the main job
+
+0.4.0 and commit `e8506b83` ran alternately, three times each, on a virtual machine with 32 AMD EPYC cores that ran nothing else. The runs were shorter and had fewer vehicles than the main job.
+
+```sh
+make bench RATE=280000 DURATION=2m SERVER_CPUS=0-7 CLIENT_CPUS=8-23 BENCH_ARGS='--warmup 40s --vehicles 50000'
+```
+
+| in the order of the runs | 0.4.0 | new | 0.4.0 | new | 0.4.0 | new |
+| --- | --- | --- | --- | --- | --- | --- |
+| Stolen CPU time, s | 154 | 84 | 6.3 | 2.3 | 0.6 | 0.5 |
+| Server CPU time, µs a row | 23.4 | 22.8 | 22.1 | 20.0 | 17.6 | 17.5 |
+| Generator and client CPU time, µs a row | 14.2 | 12.1 | 11.2 | 10.7 | 9.4 | 9.3 |
+| Write p99, ms | 8,850 | 126 | 78 | 60 | 40 | 46 |
+| Read p99, ms | 8,175 | 90 | 63 | 49 | 31 | 31 |
+| Split stall p99, ms | 123 | 101 | 81 | 87 | 44 | 54 |
+| Files per region: middle; end | 21.9; 25.2 | 15.8; 15.9 | 15.0; 15.9 | 15.7; 15.5 | 16.3; 15.6 | 16.0; 15.4 |
+
+No operation failed, and no audit found a violation.
+
+The host grew quieter throughout, which favours the new build as the second of each pair. So the series shows no gain, and could hide a cost of some percent. In the last pair, which had almost no stolen time, the CPU time was equal, and the write and split p99 were 14% and 23% higher. One pair cannot tell those from noise.
+Only that pair held both p99 limits of 50 ms.
