@@ -178,7 +178,7 @@ final class HealthPolicy {
               ? step.dividedBy(SHARED_DISCONNECTION_DIVISOR)
               : step;
       for (ServerSession server : selectAccountableServers(symptom, affectedServers)) {
-        if (advanceSymptom(server, symptom, countedStep) >= timeoutNanos
+        if (advanceSymptom(server, symptom, countedStep, timeoutNanos) >= timeoutNanos
             && (registry.ownsRegions(server) || !server.isJoined())) {
           verdicts.add(new Verdict(server, symptom.description));
           recordVerdict(symptom);
@@ -196,12 +196,17 @@ final class HealthPolicy {
    * A stall that begins after recent verdicts starts below zero, which doubles its timeout for
    * each.
    */
-  private long advanceSymptom(ServerSession server, Symptom symptom, Duration step) {
+  private long advanceSymptom(
+      ServerSession server, Symptom symptom, Duration step, long timeoutNanos) {
     long initialNanos =
         symptom == Symptom.STALLED_LOG
             ? failureTimeout.toNanos() * (1 - (1L << stallTimeoutDoublings))
             : 0;
-    long nanos = server.nanosBySymptom.getOrDefault(symptom, initialNanos) + step.toNanos();
+    // A server without regions gets no verdict, and the time of its partition only decays.
+    long nanos =
+        Math.min(
+            server.nanosBySymptom.getOrDefault(symptom, initialNanos) + step.toNanos(),
+            timeoutNanos);
     server.nanosBySymptom.put(symptom, nanos);
     return nanos;
   }

@@ -273,6 +273,21 @@ class RackPartitionTest {
     assertThat(script.await(script.admin.checkCluster()).violations()).isEmpty();
   }
 
+  /** The second rack is the worse connected one for minutes, which must not count for ever. */
+  @Test
+  void movesFlushedRegionToRackThatWasPartitionedFirst() {
+    ScriptedCluster script = startCluster();
+    script.dropRelayedCalls();
+    Node firstOwner = script.findOwner("a");
+    script.await(script.admin.flushTable(ScriptedCluster.TABLE));
+
+    separateOwnerFromOldFileServers(script, /* secondRackLead= */ Duration.ofMinutes(2));
+    script.simulation.runFor(Duration.ofSeconds(90));
+
+    assertThat(script.findOwner("a")).isNotEqualTo(firstOwner);
+    assertThat(script.get("a")).contains("value");
+  }
+
   /** The flush of a move would write the new row to file servers that no target reaches. */
   @Test
   @Tag("expected-failure")
@@ -282,7 +297,7 @@ class RackPartitionTest {
     Node firstOwner = script.findOwner("a");
     script.await(script.admin.flushTable(ScriptedCluster.TABLE));
 
-    separateOwnerFromOldFileServers(script);
+    separateOwnerFromOldFileServers(script, Duration.ZERO);
     script.put("b", "value");
     script.simulation.runFor(Duration.ofSeconds(60));
 
@@ -298,11 +313,12 @@ class RackPartitionTest {
 
   private static void separateOwnerFromFlushedFile(ScriptedCluster script) {
     script.await(script.admin.flushTable(ScriptedCluster.TABLE));
-    separateOwnerFromOldFileServers(script);
+    separateOwnerFromOldFileServers(script, Duration.ZERO);
     script.simulation.runFor(Duration.ofSeconds(90));
   }
 
-  private static void separateOwnerFromOldFileServers(ScriptedCluster script) {
+  private static void separateOwnerFromOldFileServers(
+      ScriptedCluster script, Duration secondRackLead) {
     List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
     List<Node> oldFileServers = addFileServers(script);
     List<Node> newFileServers =
@@ -312,6 +328,7 @@ class RackPartitionTest {
     Node lastFileServer = script.cluster.getNodes(Node.Role.FILE_SERVER).getLast();
 
     servers.subList(1, 3).forEach(it -> script.partitionNode(it, newFileServers));
+    script.simulation.runFor(secondRackLead);
     script.partitionNode(servers.getFirst(), List.of(lastFileServer));
     for (Node fileServer : oldFileServers) {
       script.partitionNode(servers.getFirst(), List.of(fileServer));
