@@ -174,7 +174,7 @@ final class HeartbeatSender {
         .call(process.address, ClusterMethods.HEARTBEAT, heartbeat.request, timeout)
         .handle(
             (response, failure) -> {
-              parts.propagator.finishUpdate(process, heartbeat.request);
+              parts.propagator.finishUpdate(process, heartbeat.request, failure != null);
               if (term.isActive() && failure == null) {
                 processResponse(heartbeat, response);
               } else if (term.isActive()) {

@@ -65,6 +65,7 @@ public final class LeaderConnectivity {
     Set<Address> healthyAddresses =
         registry.listProcesses().stream()
             .filter(process -> process.isJoined() && !detector.isSuspect(process.address))
+            .filter(process -> !process.hasFailedMapUpdate)
             .filter(it -> it.shards.stream().noneMatch(s -> s.getStatus().getIsDisconnected()))
             .filter(it -> it.shards.stream().noneMatch(policy::isStalled))
             .map(process -> process.address)

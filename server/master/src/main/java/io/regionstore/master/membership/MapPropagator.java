@@ -55,7 +55,9 @@ final class MapPropagator {
   void attachUpdate(ProcessSession process, HeartbeatRequest.Builder request) {
     long mapVersion = process.getMapVersion();
     boolean lacksLocations = !process.hasLocations() && publisher.isAdvertised(process.address);
-    if (hasCapacity(process) && (lacksLocations || mapVersion < publisher.getMap().getVersion())) {
+    boolean needsUpdate = lacksLocations || mapVersion < publisher.getMap().getVersion();
+    process.hasFailedMapUpdate &= needsUpdate;
+    if (hasCapacity(process) && needsUpdate) {
       request.setMapUpdate(createUpdate(process, lacksLocations));
       process.isMapUpdateInFlight = true;
       bytesInFlight += request.getMapUpdate().getSerializedSize();
@@ -68,9 +70,10 @@ final class MapPropagator {
   }
 
   /** Records that {@code request} is no longer in flight, whether it succeeded or failed. */
-  void finishUpdate(ProcessSession process, HeartbeatRequest request) {
+  void finishUpdate(ProcessSession process, HeartbeatRequest request, boolean hasFailed) {
     if (request.hasMapUpdate()) {
       process.isMapUpdateInFlight = false;
+      process.hasFailedMapUpdate = hasFailed;
       bytesInFlight -= request.getMapUpdate().getSerializedSize();
     }
   }

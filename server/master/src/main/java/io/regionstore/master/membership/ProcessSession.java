@@ -25,6 +25,9 @@ final class ProcessSession {
   // Only MapPropagator assigns these.
   boolean isMapUpdateInFlight;
 
+  /** Whether the last update has failed and is still needed. Shorter heartbeats may succeed. */
+  boolean hasFailedMapUpdate;
+
   /** The last version that this process must get before its next periodic heartbeat. */
   long urgentMapVersion;
 

@@ -5,6 +5,8 @@ import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.client.RegionInfo;
+import io.regionstore.client.Retention;
+import io.regionstore.client.TableChange;
 import io.regionstore.client.UndoMode;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
@@ -294,6 +296,28 @@ class LastingPartitionTest {
     assertThat(script.cluster.getActiveMaster()).isEqualTo(standby);
     assertServesWithStableTerm();
     assertThat(listEpochs()).isEqualTo(epochs);
+  }
+
+  @Test
+  void replacesLeaderWhoseOnlyFailingHeartbeatsCarryLargeSchema() {
+    startCluster();
+    network.dropMessages(
+        message ->
+            message.source().equals(leader.getAddress())
+                && message.byteCount() > 1_280
+                && servers.stream()
+                    .anyMatch(it -> it.getAddress().host().equals(message.destination().host())));
+    List<TableChange> changes =
+        IntStream.range(0, 60)
+            .<TableChange>mapToObj(
+                index ->
+                    new TableChange.AddFamily(
+                        "family_with_a_long_name_" + index, Retention.KEEP_ALL))
+            .toList();
+
+    simulation.await(script.admin.alterTable(TABLE, changes), Duration.ofSeconds(15));
+
+    assertThat(script.cluster.getActiveMaster()).isEqualTo(standby);
   }
 
   @Test
