@@ -11,6 +11,8 @@ A model's review of the journal collected these limits of `check`, and an indepe
 
 A region's unserved time also continues if it opens on a server whose log is stalled. That rule has no test of its own.
 
+On real processes, only the second case was run: after a restart of the masters without any region server, `check` was ok before the fix, and reported all six regions after it.
+
 **Rejected.** Storing the time needs a metadata commit for each region that fails to open, and misses the time without a master. Reporting at once each region that a new master has not seen served would fail `check` after every restart.
 
 **Cost.** `check` takes up to 15 s after a failover or restart, and fails from then until all regions serve, also in a slow but healthy start. It first requests current reports, which a silent server delays by up to 2 s. Nothing was measured.

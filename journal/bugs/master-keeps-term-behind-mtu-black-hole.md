@@ -10,8 +10,11 @@
 
 **A first fix padded only the requests.** A master that lost only the responses to its heartbeats still kept its term, and `BulkTakeoverTest` had been changed to expect no failover after 7 s of lost heartbeats. It has its assertion of 0.4.0 again.
 
+**A rerun of the tester's script still failed after that,** with an outage of 32 s. Only the heartbeats with the new schema were lost, so the master counted its servers as healthy, and never started its probes. A server whose last map update has failed now counts as doubtful. The next run had a failover, and no outage.
+With large packets dropped only towards the master, one run on real processes had a failover even before the responses were padded.
+
 **Rejected.** Leaving servers without heartbeats out of the master's count. If the standby shares that fault, its probes still pass, and the term would change every few seconds.
 
 **Cost.** By calculation, a standby exchanges 72 KiB a second with its nine sampled servers. While the active master lacks most servers, each master exchanges up to 8 KiB a second with each. Nothing was measured.
 
-**Tests.** In `LastingPartitionTest`, `replacesLeaderWhoseLargeMessagesReachNoServer` failed without the requests' padding. Two earlier versions, which used a real schema change, did not depend on the padding, so it treats every heartbeat as large. `replacesLeaderWhoseHeartbeatResponsesAreLost` was an expected failure. `replacesLeaderThatReceivesNoLargeMessage` and `keepsLeaderWithoutHeartbeatResponsesIfStandbyIsCutOff` are new.
+**Tests.** In `LastingPartitionTest`, `replacesLeaderWhoseLargeMessagesReachNoServer` failed without the requests' padding. Two earlier versions, which used a real schema change, did not depend on the padding, so it treats every heartbeat as large. `replacesLeaderWhoseHeartbeatResponsesAreLost` was an expected failure. `replacesLeaderThatReceivesNoLargeMessage` and `keepsLeaderWithoutHeartbeatResponsesIfStandbyIsCutOff` are new. `replacesLeaderWhoseOnlyFailingHeartbeatsCarryLargeSchema` failed without the rule on map updates. `StandbyTest#isUnreadyIfItReceivesNoLargeMessageFromServers` covers the responses' padding.

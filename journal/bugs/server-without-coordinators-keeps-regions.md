@@ -22,6 +22,8 @@ A master resigns if a fence has failed for about 10 s while most servers reach m
 
 At first their regions stayed, because a symptom of most servers did not count. It now counts at a third of the rate, so they are fenced after about 20 s, if the master and an eighth of the processes are connected.
 
+On real processes, with three of four servers cut off for 30 s, a flush timed out before the fix and succeeded after it, in one run each.
+
 A first version tripled the timeout instead. When the first server reconnected, the timeout fell back below the time that the others had accumulated, and they were fenced at once.
 
 The cost is up to eight times the load on the connected servers. With fewer of them, the regions stay: they still serve reads, which an overload would end too.
