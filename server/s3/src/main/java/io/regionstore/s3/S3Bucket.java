@@ -24,6 +24,7 @@ record S3Bucket(Supplier<S3Client> clientSupplier, S3Location location) {
   private static final int PRECONDITION_FAILED = 412;
   private static final int INTERNAL_SERVER_ERROR = 500;
   private static final int NOT_IMPLEMENTED = 501;
+  private static final String ABSENT_ERROR_CODE = "no error code";
 
   /** The errors with a status of 400 or 404 after which a new upload can succeed. */
   private static final Set<String> TRANSIENT_ERROR_CODES =
@@ -119,6 +120,10 @@ record S3Bucket(Supplier<S3Client> clientSupplier, S3Location location) {
         || status == REQUEST_TIMEOUT
         || failure.isThrottlingException()
         || isFailedCondition(failure)
+        // The connection can break before the body, which has the code.
+        || (status < INTERNAL_SERVER_ERROR
+            && status != FORBIDDEN
+            && getErrorCode(failure).equals(ABSENT_ERROR_CODE))
         || TRANSIENT_ERROR_CODES.contains(getErrorCode(failure))) {
       return ErrorCode.UNAVAILABLE;
     }
@@ -128,7 +133,7 @@ record S3Bucket(Supplier<S3Client> clientSupplier, S3Location location) {
   private static String getErrorCode(AwsServiceException failure) {
     return Optional.ofNullable(failure.awsErrorDetails())
         .map(details -> details.errorCode())
-        .orElse("no error code");
+        .orElse(ABSENT_ERROR_CODE);
   }
 
   private static String describeIoFailure(Throwable failure) {

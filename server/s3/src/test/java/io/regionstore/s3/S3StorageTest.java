@@ -77,6 +77,14 @@ class S3StorageTest {
   }
 
   @Test
+  void reportsTruncatedErrorAsRetryable() throws IOException {
+    proxy.injectFault("GET .*/lock", 1, exchange -> exchange.sendResponseHeaders(404, -1));
+
+    assertFailure(() -> storage.acquireLock(1), ErrorCode.UNAVAILABLE, "404");
+    storage.acquireLock(1).close();
+  }
+
+  @Test
   void listsObjectsWithTheEntityTagsOfTheirUploads() throws IOException {
     var expectedObjects =
         List.of(
