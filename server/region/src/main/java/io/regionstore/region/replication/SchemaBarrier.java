@@ -44,7 +44,8 @@ record SchemaBarrier(
             .setNextChangeKey(ChangeKeys.createKey(changes.getPosition(), changes.copyKey()));
         boolean mayInterleave =
             (!page.result().hasMayInterleave() || page.result().getMayInterleave())
-                && requirement.getRetentionVersion() > replicaSchema.getRetiredRulesCount();
+                && (requirement.getRetentionVersion() > replicaSchema.getRetiredRulesCount()
+                    || replacesFamily(requirement, sourceSchema, replicaSchema));
         boolean isCopyOfSource =
             sourceSchema.hasReplicaSource()
                 && changes.getSourcePosition() == PackedChanges.NO_SOURCE_POSITION;
@@ -64,6 +65,20 @@ record SchemaBarrier(
         .setRetentionVersion(schema.getRetiredRulesCount())
         .setFamilyId(schema.getLastFamilyId())
         .build();
+  }
+
+  /** Returns whether {@code requirement} needs a new family with the name of one of the replica. */
+  private static boolean replacesFamily(
+      SchemaProgress requirement, TableSchema sourceSchema, TableSchema replicaSchema) {
+    return sourceSchema.getFamiliesList().stream()
+        .filter(
+            added ->
+                added.getFamilyId() > replicaSchema.getLastFamilyId()
+                    && added.getFamilyId() <= requirement.getFamilyId())
+        .anyMatch(
+            added ->
+                replicaSchema.getFamiliesList().stream()
+                    .anyMatch(own -> own.getName().equals(added.getName())));
   }
 
   private static SchemaBarrier createBarrier(

@@ -23,22 +23,53 @@ class SchemaBarrierTest {
         .isFalse();
   }
 
+  @Test
+  void skipsEarlierWritesOnlyAtFamilyThatReplacesAnother() {
+    var mutations = new ByteWriter(0);
+    PackedMutations.writeDeleteFamily(mutations, /* familyId= */ 2);
+    ChangeResult.Builder result = ChangeResult.newBuilder().setMayInterleave(true);
+    TableSchema replicaSchema = createSchema(1, "f");
+
+    assertThat(
+            findBarrier(result, mutations, createSchema(2, "f"), replicaSchema)
+                .skipsEarlierWrites())
+        .isTrue();
+    assertThat(
+            findBarrier(result, mutations, createSchema(2, "g"), replicaSchema)
+                .skipsEarlierWrites())
+        .isFalse();
+  }
+
+  private static TableSchema createSchema(int familyId, String familyName) {
+    TableSchema.Builder schema = TableSchema.newBuilder().setLastFamilyId(familyId);
+    schema.addFamiliesBuilder().setFamilyId(familyId).setName(familyName);
+    return schema.build();
+  }
+
   private static SchemaBarrier findBarrier(ChangeResult.Builder result) {
     var mutations = new ByteWriter(0);
     PackedMutations.writeRetentionVersion(mutations, /* retentionVersion= */ 1, /* length= */ 1);
     PackedMutations.writeDeleteRow(mutations);
+    TableSchema sourceSchema =
+        TableSchema.newBuilder().addRetiredRules(RetiredRules.getDefaultInstance()).build();
+    return findBarrier(result, mutations, sourceSchema, TableSchema.getDefaultInstance());
+  }
+
+  private static SchemaBarrier findBarrier(
+      ChangeResult.Builder result,
+      ByteWriter mutations,
+      TableSchema sourceSchema,
+      TableSchema replicaSchema) {
     var changes = new ByteWriter(0);
     PackedChanges.writeRowHeader(changes, /* position= */ 1, PackedChanges.NO_SOURCE_POSITION);
     changes.writeField(new byte[] {'a'});
     changes.writeField(mutations.toByteArray());
-    TableSchema sourceSchema =
-        TableSchema.newBuilder().addRetiredRules(RetiredRules.getDefaultInstance()).build();
     var page =
         new ChangeStreamPage(
             ChangeCursor.getDefaultInstance(),
             result.setChanges(ByteString.copyFrom(changes.toByteArray())).build(),
             new Schema(sourceSchema),
             /* wasAlone= */ true);
-    return SchemaBarrier.findInPage(page, TableSchema.getDefaultInstance()).orElseThrow();
+    return SchemaBarrier.findInPage(page, replicaSchema).orElseThrow();
   }
 }
