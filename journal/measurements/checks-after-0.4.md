@@ -18,9 +18,10 @@ No operation failed, and the audit of 447,171 rows found no violation. The load 
 
 These come from reading the code. None was reproduced.
 
-### Storage and loads
+### Backups and replication
 
-- An aggregate with 199,000 buckets and a long series prefix exceeds the message limit.
+- A queued backup job names its table only by name, so it can back up a later table of that name.
+- After any earlier relaxation of an age limit, `promote` is refused during every copy, also one that only follows an expired stream.
 
 ### Clocks
 

@@ -91,10 +91,12 @@ public final class GroupAccumulator {
 
   /** Adds a group of the next page. */
   public void addGroup(PartialGroup group) {
-    enterSeries(group.getSeries());
+    if (!group.getRepeatsSeries()) {
+      enterSeries(group.getSeries());
+    }
     // The buckets of a series share its key.
     int groupBytes =
-        estimateHeapBytes(group) - (bucketsByStartMicros.isEmpty() ? 0 : series.size());
+        estimateHeapBytes(group) - (bucketsByStartMicros.isEmpty() ? 0 : group.getSeries().size());
     Bucket bucket = getOrCreateBucket(group.getBucketStartMicros());
     heapBytes += Math.max(0, groupBytes - bucket.heapBytes);
     bucket.heapBytes = Math.max(bucket.heapBytes, groupBytes);

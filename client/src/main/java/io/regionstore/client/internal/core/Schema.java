@@ -155,6 +155,7 @@ public final class Schema {
     AggregateRequest.Builder encoded =
         AggregateRequest.newBuilder()
             .setGroupsBySeries(aggregation.groupsBySeries)
+            .setAcceptsRepeatedSeries(true)
             .setBucketMicros(aggregation.bucketMicros);
     for (NumericColumn column : aggregation.columns) {
       encoded.addInputs(column.input.toBuilder().setFamilyId(getFamilyId(column.family)));

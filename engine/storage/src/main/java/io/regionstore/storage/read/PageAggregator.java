@@ -1,5 +1,6 @@
 package io.regionstore.storage.read;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.regionstore.protocol.AggregateInput;
 import io.regionstore.protocol.AggregatePage;
@@ -8,6 +9,7 @@ import io.regionstore.protocol.ByteText;
 import io.regionstore.protocol.GroupAccumulator;
 import io.regionstore.protocol.MutationCursor;
 import io.regionstore.protocol.PackedMutations;
+import io.regionstore.protocol.PartialGroup;
 import io.regionstore.protocol.ScanRequest;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
@@ -67,6 +69,7 @@ final class PageAggregator implements SourceCursor.EntrySink {
   /** 0 if all rows are one series. */
   private final int prefixLength;
 
+  private final boolean acceptsRepeatedSeries;
   private final GroupAccumulator groups;
   private final MutationCursor cell = new MutationCursor();
 
@@ -115,6 +118,7 @@ final class PageAggregator implements SourceCursor.EntrySink {
             && !filter.selection().getIsKeysOnly()
             && Arrays.stream(parsers).allMatch(NumberParser::canDecodeColumns);
     bucketMicros = aggregate.getBucketMicros();
+    acceptsRepeatedSeries = aggregate.getAcceptsRepeatedSeries();
     prefixLength = aggregate.getGroupsBySeries() ? request.getSeriesPrefixLength() : 0;
     groups = new GroupAccumulator(inputs.length, request.getIsReverse());
   }
@@ -301,11 +305,19 @@ final class PageAggregator implements SourceCursor.EntrySink {
 
   AggregatePage buildPage() {
     groups.finishSeries();
-    return AggregatePage.newBuilder()
-        .addAllGroups(groups.takeCompleteGroups())
-        .setRowCount(rowCount)
-        .setInputBytes(inputBytes)
-        .build();
+    AggregatePage.Builder page = AggregatePage.newBuilder();
+    ByteString previousSeries = ByteString.EMPTY;
+    for (PartialGroup group : groups.takeCompleteGroups()) {
+      // A page cannot end within a row, whose buckets times a long series could exceed a message.
+      boolean repeatsSeries =
+          acceptsRepeatedSeries
+              && !previousSeries.isEmpty()
+              && previousSeries.equals(group.getSeries());
+      page.addGroups(
+          repeatsSeries ? group.toBuilder().clearSeries().setRepeatsSeries(true).build() : group);
+      previousSeries = group.getSeries();
+    }
+    return page.setRowCount(rowCount).setInputBytes(inputBytes).build();
   }
 
   private void enterSeries(Slice key) {

@@ -144,6 +144,29 @@ final class PageCostTest {
     assertThat(group.getSummaries(0).getCount()).isEqualTo(expectedCellCount);
   }
 
+  @Test
+  void sendsLongSeriesOncePerPage() {
+    String key = "k".repeat(1_000);
+    writeObjects(key, 2_000);
+    ScanRequest.Builder request = ScanRequest.newBuilder().setSeriesPrefixLength(key.length());
+    request.setSelection(createAggregate().getSelection());
+    request
+        .getAggregateBuilder()
+        .setGroupsBySeries(true)
+        .setBucketMicros(1)
+        .setAcceptsRepeatedSeries(true);
+
+    ScanResponse page = region.scanPage(request.build());
+
+    assertThat(page.getSerializedSize()).isLessThan(2_000 * 20);
+    var groups = new GroupAccumulator(/* inputCount= */ 0, /* isReverse= */ false);
+    page.getAggregate().getGroupsList().forEach(groups::addGroup);
+    groups.finishSeries();
+    assertThat(groups.takeCompleteGroups())
+        .hasSize(2_000)
+        .allMatch(group -> group.getSeries().toStringUtf8().equals(key));
+  }
+
   private void writeObjects(String key, int cellCount) {
     region.writeRow(
         key,
