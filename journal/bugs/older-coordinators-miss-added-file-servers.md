@@ -47,4 +47,4 @@ These follow from reading the code, and were not run. Each needs a restore of th
 - A first registration stalls from before the cluster's first file until after the copy, or a server keeps running under a declaration because it reaches no coordinator.
 
 **Tests.** `CoordinatorRollbackTest#writesNothingToJoinedServersWithoutTwoWitnesses`, `#writesToJoinedServersOnceAbsentOnesAreDeclaredLost` and `#keepsWaitingForNewerFileServersAfterJoin`, and the mutants `join-*` and `restart-*`.
-`#keepsRowsIfCopyLacksTheAbsentNewerFileServers` was the expected failure. It removed records from the copy, a state that no history now produces, and adds real servers instead.
+`#keepsRowsIfCopyLacksTheAbsentNewerFileServers` was the expected failure. It now adds real servers. Its earlier form, which removes their records from the copy, shows what remains: `#keepsRowsIfCopyLacksServersThatJoinedWithoutWitnesses`.

@@ -356,6 +356,22 @@ class CoordinatorRollbackTest {
         .hasMessageContaining("the coordinators are older");
   }
 
+  /** File servers of 0.4.0 join without witnesses, so a copy can lack them and have no evidence. */
+  @Test
+  @Tag("expected-failure")
+  void keepsRowsIfCopyLacksServersThatJoinedWithoutWitnesses() throws IOException {
+    var oldRecords = new TreeMap<>(copyRecordsAndWriteWithoutTheirServers(1));
+    var currentRecords = script.simulation.getCoordination().takeSnapshot();
+    List<Node> newerServers = listServersWithoutFiles(oldRecords);
+    newerServers.forEach(node -> oldRecords.remove(SERVERS_PATH + node.getName()));
+
+    restartOnRecordsWithout(oldRecords, newerServers);
+    assertThat(script.scanKeys(Scan.ALL)).containsExactly("first");
+
+    returnToCurrentRecords(currentRecords, listServersOfFiles(oldRecords));
+    assertScanFails();
+  }
+
   /** No tool reads the rows that only the lost records lead to. */
   @Test
   @Tag("expected-failure")
