@@ -12,6 +12,7 @@ import io.regionstore.simulation.NetworkRule;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +40,21 @@ class PausedHostTest extends ClockScenario {
 
     script.await(put);
     assertThat(script.get("row")).contains("value");
+  }
+
+  /** No clock of these servers counts the pause, and nobody fences them. */
+  @Test
+  @Tag("expected-failure")
+  void putExpiresEarlyAfterPauseWithoutMaster() {
+    setRetention(SHORT_AGE_LIMIT);
+    script.put("other", "value");
+    script.cluster.getNodes(Role.MASTER).forEach(node -> node.getProcess().kill());
+    pauseMachines(script.cluster.getNodes(Role.REGION_SERVER));
+
+    script.put("row", "value");
+    startCluster(Duration.ZERO);
+
+    assertThat(script.get("row")).isEmpty();
   }
 
   @ParameterizedTest
