@@ -9,17 +9,27 @@ import io.regionstore.protocol.NodeRole;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.Futures;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
- * Finds broken links among the coordinators that remain after a stop. Two followers are both ready
- * without a link between them, but form no quorum once their leader stops.
+ * Finds broken links to and among the coordinators that remain after a stop. Two followers are both
+ * ready without a link between them, but form no quorum once their leader stops.
  */
 final class CoordinatorLinkCheck {
+  private static final int MAX_LISTED_NAME_COUNT = 10;
+
+  /** The {@code nodes} whose heartbeats arrive at {@code receiver}. */
+  private record Senders(NodeIdentity receiver, List<NodeIdentity> nodes) {}
+
   private CoordinatorLinkCheck() {}
 
-  /** Describes each broken link among the ready coordinators other than {@code stoppingName}. */
+  /** Describes the broken links of the ready coordinators other than {@code stoppingName}. */
   static CompletableFuture<List<String>> listReasons(
       Transport transport, Liveness liveness, String stoppingName) {
     List<NodeIdentity> members =
@@ -29,13 +39,28 @@ final class CoordinatorLinkCheck {
                 node -> !node.getName().equals(stoppingName) && liveness.isReady(node.getName()))
             .toList();
     return Futures.collectAll(
-            members.stream().map(member -> listBrokenLinks(transport, member, members)).toList())
-        .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
+            members.stream().map(member -> fetchSenders(transport, member)).toList())
+        .thenApply(
+            responses -> {
+              var reasons = new ArrayList<String>();
+              var connectedNodes = new HashSet<NodeIdentity>();
+              for (Senders senders : responses.stream().flatMap(Optional::stream).toList()) {
+                reasons.addAll(listBrokenLinks(senders, members));
+                connectedNodes.addAll(senders.nodes);
+              }
+              List<String> dependentNames = listDependentNames(liveness, connectedNodes);
+              if (!dependentNames.isEmpty()) {
+                reasons.add(
+                    "no other coordinator is known to get heartbeats from "
+                        + String.join(", ", dependentNames));
+              }
+              return reasons;
+            });
   }
 
   /** The links of a {@code receiver} that does not respond show in the lists of its peers. */
-  private static CompletableFuture<List<String>> listBrokenLinks(
-      Transport transport, NodeIdentity receiver, List<NodeIdentity> senders) {
+  private static CompletableFuture<Optional<Senders>> fetchSenders(
+      Transport transport, NodeIdentity receiver) {
     return transport
         .call(
             CoordinatorSettings.getRpcAddress(Address.parse(receiver.getAddress())),
@@ -44,16 +69,31 @@ final class CoordinatorLinkCheck {
             HeartbeatSender.HEARTBEAT_INTERVAL)
         .thenApply(
             response ->
-                senders.stream()
-                    .filter(sender -> !sender.equals(receiver))
-                    .filter(
-                        sender ->
-                            response.getHeartbeatsList().stream()
-                                .noneMatch(heartbeat -> heartbeat.getIdentity().equals(sender)))
-                    .map(
-                        sender ->
-                            receiver.getName() + " gets no heartbeats from " + sender.getName())
-                    .toList())
-        .exceptionally(_ -> List.of());
+                Optional.of(
+                    new Senders(
+                        receiver,
+                        response.getHeartbeatsList().stream()
+                            .map(NodeHeartbeat::getIdentity)
+                            .toList())))
+        .exceptionally(_ -> Optional.empty());
+  }
+
+  private static List<String> listBrokenLinks(Senders senders, List<NodeIdentity> members) {
+    return members.stream()
+        .filter(member -> !member.equals(senders.receiver) && !senders.nodes.contains(member))
+        .map(member -> senders.receiver.getName() + " gets no heartbeats from " + member.getName())
+        .toList();
+  }
+
+  /** Returns the ready servers that may reach only the stopping coordinator. */
+  private static List<String> listDependentNames(
+      Liveness liveness, Set<NodeIdentity> connectedNodes) {
+    return Stream.of(NodeRole.MASTER, NodeRole.REGION_SERVER, NodeRole.FILE_SERVER)
+        .flatMap(role -> liveness.listHeartbeats(role).stream())
+        .map(NodeHeartbeat::getIdentity)
+        .filter(node -> liveness.isReady(node.getName()) && !connectedNodes.contains(node))
+        .map(NodeIdentity::getName)
+        .limit(MAX_LISTED_NAME_COUNT)
+        .toList();
   }
 }

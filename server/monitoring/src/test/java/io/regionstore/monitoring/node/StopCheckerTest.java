@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.regionstore.protocol.CheckNodeStopRequest;
 import io.regionstore.protocol.NodeStopCheck;
 import io.regionstore.protocol.OperatorMethods;
+import io.regionstore.rpc.Address;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
+import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -104,6 +107,49 @@ class StopCheckerTest extends NodeClusterFixture {
     startNode("region-server-2");
     runForSeconds(5);
     assertThat(listReasons("master-1")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"master-1, master-2", "region-server-1", "file-server-2"})
+  void refusesStopOfOnlyCoordinatorThatServersReach(String serverNames) {
+    for (String name : serverNames.split(", ", -1)) {
+      for (String coordinatorName : COORDINATORS.subList(1, 3)) {
+        simulation
+            .getNetwork()
+            .partition(
+                Simulation.getDefaultAddress(name),
+                processesByName.get(coordinatorName).getAddress());
+      }
+    }
+    runForSeconds(5);
+
+    assertThat(listReasons("coordinator-1"))
+        .singleElement()
+        .asString()
+        .startsWith("no other coordinator is known to get heartbeats from")
+        .contains(serverNames);
+    assertThat(listReasons("coordinator-2")).isEmpty();
+  }
+
+  /** The check sends nothing to the ports on which the coordinators elect a leader. */
+  @Test
+  @Tag("expected-failure")
+  void refusesStopIfOtherCoordinatorsReachOnlyEachOthersRpcPort() {
+    List<Address> rpcAddresses =
+        COORDINATORS.subList(1, 3).stream()
+            .map(name -> processesByName.get(name).getAddress())
+            .toList();
+    List<String> hosts = rpcAddresses.stream().map(Address::host).toList();
+    simulation
+        .getNetwork()
+        .dropMessages(
+            message ->
+                hosts.contains(message.source().host())
+                    && hosts.contains(message.destination().host())
+                    && !rpcAddresses.contains(message.destination()));
+    runForSeconds(5);
+
+    assertThat(listReasons("coordinator-1")).isEmpty();
   }
 
   @Test
