@@ -80,3 +80,27 @@ The tester's script also still failed its one run with all fixes, on 4 CPUs with
 That is when a first bulk batch opened, so the range probably had no journal record, and its lookup arrived after the priority takeover. Serving each group of claims separately was not tried.
 
 **Tests.** Six cases of `BulkTakeoverTest` and two of `ConnectivityDetectorTest` failed without the fixes. Their other cases check that real failures are still detected.
+
+## Lookups after the priority takeover
+
+A model ran the tester's script on `e8506b83` with 742,890 references. It passed on 6 CPUs, where the ranges served after 10.0 to 15.7 s. On 4 CPUs, most served after about 15 s, and the last after 24.1 s.
+
+**Cause.** The first priority takeover comes within a second of the activation, before some lookups. Those regions joined a full batch, which serves only after all its claims. A still later lookup waited for that batch, and its claim queued behind the batch's.
+
+**Fix.** Later priority takeovers run beside the batches, and the master checks for them every 200 ms. A region server has a separate queue for the claims of requests that need several commits.
+
+Each row is one restart of a copy of that cluster on 4 CPUs, with the tester's reads.
+
+| code | busy loops | the 32 ranges served after | later priority takeovers |
+| --- | --- | --- | --- |
+| Before | no | 14.8 to 24.1 s | |
+| After | no | 15.1 to 16.1 s | None was needed, so this run does not show the fix |
+| Before | four | 21.1 to 32.3 s, and two were late | |
+| After | four | 20.9 to 26.3 s | Three, with four regions |
+
+**Cost.** A dead server with splits and several batches can have its log replayed twice at once, and a region server can have two claims in flight. That was not measured with a large log.
+
+**Remains.** The load of all records took 4.5 s on 6 CPUs, 6 to 7 s on 4, and over 10 s beside the busy loops. It grows with the metadata, so the expected failure stays. A region that is looked up after its batch has begun waits for that batch.
+A load without read barriers would probably pass that test, whose delay is in the barriers, but the real load is bound by the CPUs. It was not built.
+
+**Test.** Both cases of `BulkTakeoverTest#opensRegionThatIsLocatedAfterPriorityTakeoverBeforeFirstBatch` failed without the fix. It replaces a test that accepted the wait for one batch.

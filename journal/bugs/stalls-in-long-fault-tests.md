@@ -65,3 +65,32 @@ Each run had 8 CPUs. The first four ran side by side on an otherwise idle machin
 
 `e626e56c` has the same fixes as `fd0b283f`, so its two passes show the variation between runs and no further gain. In the last run, the median split stall was 24 ms and not 35 to 38, so the machine was probably less busy.
 Seeds 5101, 5102 and 5103 did not run on that commit.
+
+## A second attempt
+
+A model made these runs on 6 CPUs of a busy machine. This is every run. None lost a row or gave a wrong answer, and each round settled within 15 s. **The bound is still missed,** in four runs of six.
+
+| code | seed | split p99, ms | merge p99, ms | splits; merges | result | merges above 2 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `e8506b83`, beside a build | 9245 | **3,194** | **5,430** | 972; 309 | missed | 6 |
+| `e8506b83` | 5102 | 1,262 | **3,117** | 1,137; 378 | missed | 6 |
+| `e8506b83`, beside builds and the simulation | 8144 | 1,243 | 1,305 | 985; 318 | passed | 1 |
+| The changes of `cfb75a67`, beside tests for 2 minutes | 8145 | 1,591 | **5,728** | 1,215; 382 | missed | 10 |
+| The same | 5103 | 785 | 702 | 1,337; 426 | passed | 2 |
+| The same | 9245 | **3,224** | **4,736** | 1,043; 322 | missed | 6 |
+
+All 31 long merges met a power loss, full disks, or the loss of both masters. Two avoidable waits prolonged such outages, and are fixed:
+[writes resumed late after full disks](writes-resume-late-after-full-disks.md), and [a new master delayed its takeovers](takeover-waits-after-master-failover.md). Each saves about a second, which changed no verdict.
+
+Seed 9245 has about twelve such outages. The workload always has a split in progress or about to be requested, so nearly each outage prolongs one, and the run needs over 1,200 splits.
+A merge request was in progress for over 40% of each run, with a median of 335 to 512 ms. The workload's table compactions create about 100 files a second, on saturated CPUs.
+
+| option | why it was not built |
+| --- | --- |
+| A shorter offline window | It is one commit already. In an outage, ranges without a transition stall as long |
+| No transition while a quorum or an owner is doubtful | All but six of the 31 were requested before their outage. The client repeats a refused request, which then counts all the same. A final refusal would only remove samples, and shorten no stall |
+| A merge without a flush | It needs a redo point for each parent's range, and so a new stored format and new rules for replays and followers' copies |
+| An earlier redo point for the moved parent, which saves one of two flushes | A follower selects whole memtables by the redo point, so rows of an earlier ownership could return |
+
+**Unexplained.** Range deletes sometimes locked their keys for 2 to 3 s without an outage, and for up to 7 s beside builds, while other keys served. They wait for a flush and a commit, and the slow step was not traced.
+No stall of all operations lacked a fault that explains it.

@@ -12,7 +12,6 @@ No operation failed, and the audit of 447,171 rows found no violation. The load 
 
 - The main job's rate, and whether its files per region level off.
 - The cost of the wall-clock reading in each request, of the full reread in each backup, and of the replica's new page window.
-- In 3 of 8 runs of `fault-test recovery` with a killed region server, no region went to a follower. The longest stalls were 839 and 792 ms, against 408 and 490 ms for 0.4.0. The medians were equal within noise, and the cause is unknown.
 
 ## Untried leads
 
@@ -45,3 +44,5 @@ These come from reading the code. None was reproduced.
 - A backup to a directory does sync the parent of the cluster's file directory. `strace` of a first backup showed an `fsync` of that directory and of each ancestor before the manifest's rename.
 - By the code, the second commit of a merge cannot fail the merge. `updateFirstBatch` ignores a conflict and a lost region, and the commit adds no region and no file reference, so no growth restriction or size limit rejects it. It was not tested.
 - The next replica of a chain accepts over 256 families: `ReplicaPromotionTest#followsReplicaWhoseUndroppedFamiliesExceedLimit` has 257 in its middle table.
+- Takeovers without followers are no regression. In `fault-test recovery --rate 2000 --trials 8 --scenarios region-server-killed` on 6 CPUs, no region went to a follower in 2 trials of 0.4.0 and in 1 of `e8506b83`. The longest stalls were 391 and 387 ms.
+  A follower covers a range only once the rows from before its subscription are flushed. Each trial kills a follower of the next victims, and that rate causes hardly any flush. With `--set region.flush-size=2MiB`, every region went to a follower in all 6 trials of a later build. The earlier stalls of 0.8 s, on a busy machine, did not recur.
