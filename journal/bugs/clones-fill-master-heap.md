@@ -79,6 +79,21 @@ A table that is too large for a backup now gets none. In the next run, that flus
 **Tests.** `MasterMemoryTest.backsUpAndSnapshotsUnflushedRowsAboveFlushLimit` and `rejectsSnapshotThatDoesNotFitBesideTables`, `GrowthRestrictionTest.compactsTableWithUnflushedRowsWhileSnapshotShareIsFree`
 and `GrowthLimiterTest.rejectsRequestedFlushOfTableThatIsTooLargeForBackup` failed without their changes.
 
+## No compaction above 60%
+
+`table compact` still failed for a table with unflushed rows if it was too large for a backup, or above 75%, although it removes the reference that its flush adds.
+
+**Fix.** The master admits such a flush while the metadata is at most 1/64 of the heap above its size at the start of the request. Past that, the next round only compacts the flushed regions, which makes room again.
+The net growth of a request is charged to the later ones until the restriction ends, so retries cannot fill the heap.
+
+**Cost.** The metadata can exceed the earlier bounds by that share plus one commit, and again after each failover. A rejected flush is written again.
+
+**Measured.** On real processes, 300 regions at 90% of `master.max-heap-size` were compacted in 8 s, without growth. Before, the command had no result in 35 s.
+
+**Remains.** A compaction that must add metadata, as for regions without a file, stops at that share. `compactsTableWithUnflushedRows` is its expected failure. Snapshots and backups are unchanged, because their copy of the records does not fit.
+
+**Tests.** `GrowthRestrictionTest.compactsTableWithFilesAndUnflushedRows` and `GrowthLimiterTest.rejectsFlushOfRepeatedCompactionAfterEarlierOneHasAddedMetadata`.
+
 ## Commits in flight
 
 A model's reading suggested that they are not bounded in bytes. `PendingRequestLimiter` bounds them to 1/64 of the heap plus one request, and the transport bounds partial requests.

@@ -31,6 +31,9 @@ public final class GrowthLimiter {
   private static final double REQUESTED_FLUSH_HEAP_FRACTION =
       WRITE_HEAP_FRACTION + 1.0 / SnapshotQuota.HEAP_DIVISOR;
 
+  /** What requested compactions may add, in total, during one restriction of flushes. */
+  private static final double COMPACTION_HEAP_FRACTION = 1.0 / 64;
+
   private final MetadataState state;
   private final long heapBytes;
 
@@ -39,6 +42,15 @@ public final class GrowthLimiter {
 
   /** The tables of the requested flushes in progress, once for each request. */
   private final List<Long> flushingTableIds = new ArrayList<>();
+
+  /** The tables of the requested compactions in progress, once for each request. */
+  private final List<Long> compactingTableIds = new ArrayList<>();
+
+  /** While a requested compaction runs, the charged size without the growth by compactions. */
+  private long compactionBaseBytes;
+
+  /** The net growth by the requested compactions that have ended during this restriction. */
+  private long compactionGrowthBytes;
 
   /** See {@link RetainedSnapshots}. */
   private long excessSnapshotBytes;
@@ -96,11 +108,33 @@ public final class GrowthLimiter {
   }
 
   /**
+   * As {@link #runRequestedFlush}. A compaction removes the references that its flush has added, so
+   * its flushes are also admitted at any size, until the net growth exceeds a small share.
+   */
+  public <T> CompletableFuture<T> runRequestedCompaction(
+      long tableId, Supplier<CompletableFuture<T>> compaction) {
+    if (compactingTableIds.isEmpty()) {
+      compactionBaseBytes =
+          Math.max(
+              (long) (FLUSH_HEAP_FRACTION * heapBytes),
+              getChargedSize().heapBytes() - compactionGrowthBytes);
+    }
+    compactingTableIds.add(tableId);
+    return runRequestedFlush(tableId, compaction)
+        .whenComplete(
+            (_, _) -> {
+              compactingTableIds.remove(tableId);
+              compactionGrowthBytes =
+                  Math.max(0, getChargedSize().heapBytes() - compactionBaseBytes);
+            });
+  }
+
+  /**
    * A requested flush may use the part of the snapshots' share that no snapshot occupies. A table
    * that is too large for a backup leaves that part to the others.
    */
   public boolean hasCapacityForRequestedFlush(long tableId) {
-    if (getRestriction() != GrowthRestriction.NO_FLUSHES) {
+    if (getRestriction() != GrowthRestriction.NO_FLUSHES || hasCapacityForCompaction(tableId)) {
       return true;
     }
     long totalBytes =
@@ -119,10 +153,19 @@ public final class GrowthLimiter {
   /** Recounts the snapshots, and logs a change of the restriction. Call it periodically. */
   public void refreshState() {
     excessSnapshotBytes = RetainedSnapshots.of(state.getSnapshots()).computeExcessBytes(heapBytes);
+    if (getRestriction() != GrowthRestriction.NO_FLUSHES) {
+      compactionGrowthBytes = 0;
+    }
     if (loggedRestriction != getRestriction()) {
       loggedRestriction = getRestriction();
       LOGGER.warn("{}", describeRestriction());
     }
+  }
+
+  private boolean hasCapacityForCompaction(long tableId) {
+    return compactingTableIds.contains(tableId)
+        && getChargedSize().heapBytes() - compactionBaseBytes
+            <= COMPACTION_HEAP_FRACTION * heapBytes;
   }
 
   private MetadataSize getChargedSize() {

@@ -69,7 +69,9 @@ final class TableMaintenance {
   /** Completes once the work is confirmed for every region that overlaps {@code range}. */
   CompletableFuture<Void> maintainRange(KeyRange range) {
     pendingRangesByStartKey.put(range.start(), range);
-    return growthLimiter.runRequestedFlush(tableId, this::runRound);
+    return isCompaction
+        ? growthLimiter.runRequestedCompaction(tableId, this::runRound)
+        : growthLimiter.runRequestedFlush(tableId, this::runRound);
   }
 
   private CompletableFuture<Void> runRound() {

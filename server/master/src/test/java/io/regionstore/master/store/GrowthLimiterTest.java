@@ -77,6 +77,22 @@ class GrowthLimiterTest {
   }
 
   @Test
+  void rejectsFlushOfRepeatedCompactionAfterEarlierOneHasAddedMetadata() {
+    var limiter = new GrowthLimiter(metadata.state.getTablesSize().heapBytes(), metadata.state);
+    long tableId = metadata.getFirstRegion().getTableId();
+    var compaction = new CompletableFuture<Void>();
+    var _ = limiter.runRequestedCompaction(tableId, () -> compaction);
+    assertThat(limiter.hasCapacityForRequestedFlush(tableId)).isTrue();
+    metadata.putRegion(MetadataFixture.flush(metadata.getFirstRegion(), 1));
+    compaction.complete(null);
+    limiter.refreshState();
+
+    var _ = limiter.runRequestedCompaction(tableId, CompletableFuture::new);
+
+    assertThat(limiter.hasCapacityForRequestedFlush(tableId)).isFalse();
+  }
+
+  @Test
   void restrictsSplitsAboveLimitOnAllSplitKeys() {
     var limiter = new GrowthLimiter(1L << 40, metadata.state);
     int keyBytes = 1 << 20;

@@ -63,6 +63,21 @@ class GrowthRestrictionTest {
   }
 
   @Test
+  void compactsTableWithFilesAndUnflushedRows() {
+    TestCluster cluster = startCluster(Map.of("region.automatic-compaction", "false"));
+    cluster.writeRows(ROW_COUNT);
+    cluster.callForTable(AdminMethods.FLUSH_TABLE);
+    cluster.writeRows(ROW_COUNT);
+    restartMastersAboveFlushLimit(cluster);
+
+    cluster.compactTable();
+
+    assertThat(cluster.listRegions()).extracting(RegionSummary::getFileCount).containsExactly(1, 1);
+    cluster.callForTable(AdminMethods.FLUSH_TABLE);
+    cluster.assertRows(ROW_COUNT);
+  }
+
+  @Test
   @Tag("expected-failure")
   void compactsTableWithUnflushedRows() {
     TestCluster cluster = startCluster(Map.of());
