@@ -17,8 +17,20 @@ A server rejects writes before that sum exceeds the space above an eighth of tha
 
 **Cost.** Flushes are smaller once the free space is below twice the cluster's memtables. File servers on one host count as sharing a disk. Below `file-server.reserved-space`, writes stop earlier.
 
-**What remains.** If another program or an earlier release has taken the space, a replay that fits neither memory nor disk waits, with the regions that open with it. A purge of its table ends that.
-`servesReadsAfterRestartWithoutMemoryOrFreeSpace` is its expected failure.
-
 **Test.** `FullFileServersTest.servesReadsAfterRestartWithFullMemtables` failed before the fix.
 `servesReadsAfterRestartWithTooLittleMemtableMemory` and `recoversAllServersOnOneAfterWritesHaveFilledDisks` failed before the second.
+
+## Regions that fit
+
+If another program had taken the space, one region that fitted neither memory nor disk kept all regions offline that opened with it, even empty ones of other tables.
+
+**Fix.** `PendingGroups` halves a group of regions whose replay fails with all memory on full disks, into at most 16 groups. Each serves as soon as it is recovered. They rejoin when the disks have space.
+A spill of up to 16 MiB can also use the reserve file now.
+
+**Cost.** Each group reads the whole log, one at a time. That was not measured.
+
+**Rejected without a trial.** Moving the remaining regions to servers with free memory: a claimed region's record names its new owner's log, which nobody may replay before that owner is fenced.
+
+**What remains.** A group whose own rows fit neither waits for space, or for a purge of its table. `servesReadsAfterRestartWithoutMemoryOrFreeSpace` is its expected failure.
+
+**Test.** `opensRegionsThatFitWhileOtherRegionOfSameLogHasNoMemoryOrFreeSpace`. On real processes, a small table served beside 30 MB of rows that did not fit in 16 MiB. Before, its read timed out.

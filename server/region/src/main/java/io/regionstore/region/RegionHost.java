@@ -227,7 +227,7 @@ public final class RegionHost {
             host,
             fileService,
             commitQueue,
-            new LogReplayer(host, logService, flusher, jobCommitter, follower),
+            new LogReplayer(host, fileService, logService, flusher, jobCommitter, follower),
             flusher,
             heldRequests);
     releaser = new RegionReleaser(host, process.transport(), flusher, commitQueue);

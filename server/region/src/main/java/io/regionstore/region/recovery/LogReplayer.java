@@ -1,5 +1,6 @@
 package io.regionstore.region.recovery;
 
+import io.regionstore.fileservice.FileService;
 import io.regionstore.log.LogService;
 import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.protocol.KeyRange;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +36,7 @@ public final class LogReplayer {
           .thenComparing(region -> region.getRange().start(), KeyRange.KEY_ORDER);
 
   private final HostContext host;
+  private final FileService fileService;
   private final LogService logService;
   private final Flusher flusher;
   private final JobCommitter jobCommitter;
@@ -42,12 +45,14 @@ public final class LogReplayer {
 
   public LogReplayer(
       HostContext host,
+      FileService fileService,
       LogService logService,
       Flusher flusher,
       JobCommitter jobCommitter,
       LogFollower follower) {
     this.follower = follower;
     this.host = host;
+    this.fileService = fileService;
     this.logService = logService;
     this.flusher = flusher;
     this.jobCommitter = jobCommitter;
@@ -64,8 +69,11 @@ public final class LogReplayer {
    *
    * @param claims completes when each region has this host's redo point or is no longer owned. The
    *     replay runs meanwhile, since the earlier redo points do not depend on it
+   * @param fullDiskListener receives the regions that are recovered while the disks are full, since
+   *     the others may then wait for space
    */
-  public CompletableFuture<Void> replayLogs(List<Region> regions, CompletableFuture<?> claims) {
+  public CompletableFuture<Void> replayLogs(
+      List<Region> regions, CompletableFuture<?> claims, Consumer<List<Region>> fullDiskListener) {
     var regionsByLogIds = new LinkedHashMap<List<Long>, List<Region>>();
     for (Region region : regions.stream().sorted(REGION_ORDER).toList()) {
       host.timestamps().advanceTo(region.getTableId(), region.getRecord().getMaxTimestampMicros());
@@ -75,14 +83,19 @@ public final class LogReplayer {
     }
     return Futures.awaitAll(
         regionsByLogIds.entrySet().stream()
-            .map(group -> recoverRegions(group.getValue(), group.getKey(), claims))
+            .map(
+                group -> recoverRegions(group.getValue(), group.getKey(), claims, fullDiskListener))
             .toList());
   }
 
   private CompletableFuture<Void> recoverRegions(
-      List<Region> regions, List<Long> logIds, CompletableFuture<?> claims) {
+      List<Region> regions,
+      List<Long> logIds,
+      CompletableFuture<?> claims,
+      Consumer<List<Region>> fullDiskListener) {
     var hasSpillFailed = new AtomicBoolean();
     LargeEntryReservation largeEntries = budget.createLargeEntryReservation();
+    var groups = new PendingGroups(regions, fileService::lacksStoreFileSpace, fullDiskListener);
     return Futures.retry(
         host.environment(),
         failure -> {
@@ -97,12 +110,15 @@ public final class LogReplayer {
           return host.isRunning();
         },
         () ->
-            attemptRecovery(
-                regions.stream().filter(LogReplayer::needsReplay).toList(),
-                logIds,
-                claims,
-                largeEntries,
-                hasSpillFailed));
+            groups.recoverGroups(
+                hasSpillFailed::get,
+                group ->
+                    attemptRecovery(
+                        group.stream().filter(LogReplayer::needsReplay).toList(),
+                        logIds,
+                        claims,
+                        largeEntries,
+                        hasSpillFailed)));
   }
 
   private CompletableFuture<Void> attemptRecovery(

@@ -20,10 +20,13 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.TaskLimiter;
 import io.regionstore.storage.Memtable;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -107,13 +110,27 @@ public final class RegionOpener {
             .gather(Gatherers.windowFixed(MAX_CLAIMS_PER_COMMIT))
             .map(regions -> executor.submit(() -> claimRegions(regions)))
             .toList();
+    CompletableFuture<Set<Region>> offlineRegions =
+        Futures.collectAll(claims)
+            .thenApply(
+                claimed ->
+                    claimed.stream()
+                        .flatMap(List::stream)
+                        .collect(Collectors.toCollection(HashSet::new)));
+    Function<List<Region>, CompletableFuture<Void>> serveRegions =
+        recovered ->
+            offlineRegions.thenAccept(
+                offline -> markOnline(recovered.stream().filter(offline::remove).toList()));
     completions.add(
         job.endWith(
             replayer
-                .replayLogs(unopenedRegions, Futures.awaitEnd(Futures.awaitAll(claims)))
-                .thenCompose(_ -> Futures.collectAll(claims))
-                .thenAccept(
-                    claimed -> markOnline(claimed.stream().flatMap(List::stream).toList()))));
+                .replayLogs(
+                    unopenedRegions,
+                    Futures.awaitEnd(Futures.awaitAll(claims)),
+                    recovered ->
+                        Futures.logFailure(
+                            serveRegions.apply(recovered), "Opening recovered regions"))
+                .thenCompose(_ -> serveRegions.apply(newRegions))));
     unopenedRegions.forEach(region -> prefetchDuringReplay(region, job));
     return Futures.awaitAll(completions);
   }
