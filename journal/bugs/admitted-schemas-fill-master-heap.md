@@ -16,6 +16,7 @@ An independent model tester created about 250 tables with deeply nested retentio
 
 **Cost.** Fewer large schemas are admitted. Each composite rule is hashed at a load, which was not measured.
 
-**Remains.** If 0.4.0 has filled the heap with rules that all differ, one start still needs a larger heap.
+**Remains.** If 0.4.0 has filled the heap with rules that all differ, one start still needs a larger heap. No fix was attempted.
+`MasterMemoryTest.startsWithinHeapAlthoughDistinctRulesExceedIt` is its expected failure. It shows the master's estimate above `master.max-heap-size`, and no real exhaustion.
 
 **Tests.** `MasterMemoryTest.rejectsSchemasAndTheirSnapshotsByParsedSize` and `RuleInternerTest`.

@@ -39,10 +39,20 @@ A purge also left its log's last segment in place while flushes needed the space
 
 **Fourth cause and fix.** The size of root's blocks is visible only while the disk has free space, so a server that restarted on a disk that root had filled still gave up its file. The file's first page now stores that size. Each start still releases about 260 KiB to detect the state.
 
-**What remains.** Admitted writes beyond half of the reserve wait for space, and so do reads of their rows. The purge still works. A file system that gives released blocks only to root defeats the reserve, if root has filled it.
-Renaming the reserve file to a journal file would free no block, but was rejected without a trial. A start never appends to an existing journal file, and a file that has expired needs space for its relocation, so the blocks would serve only once.
+**What remains.** Admitted writes beyond half of the reserve wait for space, and so do reads of their rows. The purge still works.
+
+**Fifth cause.** After root had filled its own blocks too, the reserve file was kept, but no purge could use it.
+
+**Fifth fix.** In that state the server reports space for the metadata log alone, and the journal's next file is the renamed reserve file, which it overwrites in place like a recycled one.
+That file is not closed for its age until the disk has free space. The rename is refused while the reserve is being refilled, whose open handle would overwrite the journal. No stored format changes.
+
+**Cost.** Deleted bytes stay in that journal file beyond 5 minutes. Only `file-server.journal-file-size` of it is used, and the reserve must be written anew once there is space.
+
+**Measured.** On three ext4 images whose privileged blocks were filled, the purge succeeded, and stayed committed after a kill of all processes. Before, it timed out.
+
+**What remains of it.** A start never appends to an existing journal file, so the blocks serve one incarnation. `purgesAgainAfterRestartOnDisksWhosePrivilegedBlocksRootHasFilled` is its expected failure.
 
 **Not bugs.** On a shared disk, the other directories' files count as used space, as they do for `df`. No threshold applies while `df` shows more than it.
-The limit on unflushed rows excludes the reserve file because spills cannot use that file.
+The limit on unflushed rows excludes the reserve file because large spills cannot use that file.
 
-**Tests.** `FullFileServersTest` failed before the first fix. `keepsReserveForPurgeDuringLongPeriodWithoutFreeSpace` and `keepsReserveAfterRestartWhileReleasedBlocksAreOnlyForRoot` failed before theirs.
+**Tests.** `FullFileServersTest` failed before the first fix. `keepsReserveForPurgeDuringLongPeriodWithoutFreeSpace` and `keepsReserveAfterRestartWhileReleasedBlocksAreOnlyForRoot` failed before theirs. `purgesAfterRootHasFilledPrivilegedBlocks` was the expected failure before the fifth.

@@ -24,7 +24,9 @@ A spill ignores the setting. A region that already has over 100 small files merg
 
 The first version of the quicker test used long keys, and passed without the fix: a block holds at least 32 of those. It has rows of 256 families again.
 
-**Remains.** Each spill adds one reference. Hundreds of spills of one region with the largest references could exceed a commit. That was not reproduced.
+**Remains.** Each spill adds one reference. In a simulation, 4,000 spills of one region with keys of 4 KiB exceeded a commit, and the replay repeated until its server had more memory. The master kept its term.
+That took a `region.memtable-memory` of 1 KiB. With equal memory on all servers, one owner's rows make at most about 32 spills, by calculation. A fix would have to compact files that no record names yet, and was not attempted.
+`LargeCommitTest.opensRegionWhoseOwnSpillsExceedOneCommit` is its expected failure.
 
 **Tests.** The three cases of `LargeCommitTest`, and `LargeClusterTest.rejectsOversizedRowAndKeepsTerm`, failed without the fix. The spill ended 165 terms in a simulated minute.
 `CompactionPolicyTest.mergesManySmallFilesOfOneJob` failed without the second fix. `LargeCommitTest.acceptsWritesAfterFlushOfMoreBlocksThanFileLimit` was stopped without a verdict there.

@@ -15,6 +15,18 @@ The space for spills already covers all memtables, and such a flush removes from
 
 **Second fix.** Below `file-server.reserved-space`, that file is closed early if it is sparse enough for an immediate relocation. With more live bytes, it still waits for up to 5 minutes.
 
-**What remains.** If another program has taken the space for spills, the log stays until the other table is purged too. `freesPurgedRowsBehindUnflushedRowOfOtherTableWithoutFreeSpace` is its expected failure.
+**Third cause.** If another program had taken the space for spills, the flush had none, although the reserve file was complete.
+
+**Third fix.** A spill that is expected to fit a quarter of the reserve file may use that quarter. File servers report that in a new field, so those of 0.4.0 get no such spill.
+
+**Rejected.** Letting every spill use it: a large one would then fill the disk at each attempt, which stops a coordinator on the same disk, and would fail anyway.
+
+**Cost.** Admitted writes can have a quarter of the reserve instead of half, until the freed log refills it.
+
+**Measured.** On three filled mounts, a purge after a restart of the region server freed 20 MiB of each in 10 s. Before, it freed nothing in 60 s.
+
+**What remains.** With more than 16 MiB of other unflushed rows on that server, the log stays until those tables are purged too: the rows must be copied before their log is freed.
+`freesPurgedRowsBehindUnflushedRowsThatExceedQuarterOfReserve` is its expected failure.
 
 **Tests.** `FullFileServersTest.freesPurgedRowsBehindUnflushedRowOfOtherTable` failed before the first fix, and `JournalTest.freesDeletedSegmentInActiveFileOnlyOnLowDisk` before the second.
+`freesPurgedRowsBehindUnflushedRowOfOtherTableWithoutFreeSpace` was the expected failure before the third.

@@ -1,6 +1,7 @@
 package io.regionstore.fileservice;
 
 import com.google.protobuf.ByteString;
+import io.regionstore.fileservice.disk.LogSpace;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -14,6 +15,9 @@ import java.util.concurrent.CompletableFuture;
  * Every call but {@link #createFile} is idempotent.
  */
 public interface FileService {
+  /** No file server lets a larger spill of a region server use its reserve file. */
+  long MAX_SMALL_SPILL_BYTES = LogSpace.getMaxSmallSpillBytes(Long.MAX_VALUE);
+
   /**
    * Creates an empty file with a new positive id, on responsive file servers.
    *

@@ -164,7 +164,9 @@ final class FileLifecycle {
   private CompletableFuture<FileWriter> tryCreateFile(
       FileKind kind, long creatorId, long expectedLength, boolean isSpill) {
     List<ServerStatus> servers =
-        isSpill ? directory.chooseSpillReplicaSet() : directory.chooseReplicaSet(kind);
+        isSpill
+            ? directory.chooseSpillReplicaSet(isMetadata, expectedLength)
+            : directory.chooseReplicaSet(kind);
     if (servers.size() < FileRecords.WRITE_QUORUM) {
       directory.probeUnusableServers();
       if (isMetadata && !hasChosenReplicaSet) {

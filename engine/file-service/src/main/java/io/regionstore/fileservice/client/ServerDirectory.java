@@ -11,6 +11,7 @@ import io.regionstore.fileservice.catalog.Catalog;
 import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.fileservice.catalog.ShardLayouts;
 import io.regionstore.fileservice.catalog.Versioned;
+import io.regionstore.fileservice.disk.SpaceClass;
 import io.regionstore.fileservice.placement.Copysets;
 import io.regionstore.fileservice.placement.ReplicaPlacement;
 import io.regionstore.fileservice.wire.CopyRequest;
@@ -242,16 +243,37 @@ public final class ServerDirectory {
         Comparator.comparingLong(it -> -it.estimateLogSpace().freeBytes()));
   }
 
-  /** As {@link #chooseReplicaSet}, but takes the emptiest servers if too few accept store files. */
-  List<ServerStatus> chooseSpillReplicaSet() {
+  /**
+   * As {@link #chooseReplicaSet}, but takes the emptiest servers if too few accept store files.
+   * Servers that would need their reserve file are the last choice.
+   */
+  List<ServerStatus> chooseSpillReplicaSet(boolean isMetadata, long expectedLength) {
     List<ServerStatus> servers = chooseReplicaSet(FileKind.STORE_FILE);
+    if (servers.size() < FileRecords.WRITE_QUORUM) {
+      servers = chooseEmptiestServers(ServerStatus::getAcceptsSpillFiles);
+    }
     return servers.size() >= FileRecords.WRITE_QUORUM
         ? servers
-        : chooseEligibleServers(
-            ServerStatus::getAcceptsSpillFiles,
-            FileRecords.REPLICA_COUNT,
-            List.of(),
-            Comparator.comparingLong(it -> -it.estimateSpareDataBytes()));
+        : chooseEmptiestServers(status -> acceptsSpill(status, isMetadata, expectedLength));
+  }
+
+  private static boolean acceptsSpill(
+      ServerStatus status, boolean isMetadata, long expectedLength) {
+    return status.getAcceptsSpillFiles()
+        || switch (SpaceClass.classifySpill(
+            isMetadata, expectedLength, status.getReservedBytes())) {
+          case SMALL_SPILL_FILE -> status.getAcceptsSmallSpillFiles();
+          case METADATA_SPILL_FILE -> status.getAcceptsMetadataSpillFiles();
+          default -> false;
+        };
+  }
+
+  private List<ServerStatus> chooseEmptiestServers(Predicate<ServerStatus> isEligible) {
+    return chooseEligibleServers(
+        isEligible,
+        FileRecords.REPLICA_COUNT,
+        List.of(),
+        Comparator.comparingLong(it -> -it.estimateSpareDataBytes()));
   }
 
   boolean isForwardingEnabled() {

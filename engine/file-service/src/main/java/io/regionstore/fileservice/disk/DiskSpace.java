@@ -76,6 +76,9 @@ public final class DiskSpace {
       case SPILL_FILE ->
           data.getFreeBytes() >= reserveFileBytes / 4
               && data.getUsableBytes() >= reserveFileBytes / 4 * 3;
+      case SMALL_SPILL_FILE ->
+          data.getUsableBytes() >= reserveFileBytes - LogSpace.getMaxSmallSpillBytes(reservedBytes);
+      case METADATA_SPILL_FILE -> data.getUsableBytes() >= reserveFileBytes / 4;
       case REGION_LOG -> getLogSpace().acceptsAppends(/* isMetadata= */ false);
       case METADATA_LOG -> getLogSpace().acceptsAppends(/* isMetadata= */ true);
     };
@@ -84,7 +87,7 @@ public final class DiskSpace {
   /** A log needs both disks, because the journal relocates bytes to the data disk. */
   public LogSpace getLogSpace() {
     long freeBytes = Math.min(data.getFreeBytes(), journal.getFreeBytes());
-    long usableBytes = Math.min(data.getUsableBytes(), journal.getUsableBytes());
+    long usableBytes = Math.min(data.getUsableLogBytes(), journal.getUsableLogBytes());
     return new LogSpace(freeBytes, usableBytes - freeBytes, reservedBytes);
   }
 

@@ -17,6 +17,11 @@ public record LogSpace(long freeBytes, long heldBytes, long reservedBytes) {
     return Math.clamp(reservedBytes / 4, MIN_RESERVE_FILE_BYTES, MAX_RESERVE_FILE_BYTES);
   }
 
+  /** Returns the part of the reserve file that the spills of region servers may use. */
+  public static long getMaxSmallSpillBytes(long reservedBytes) {
+    return getReserveFileBytes(reservedBytes) / 4;
+  }
+
   /** Returns the space below which only the metadata log takes appends. */
   static long getMetadataReserveBytes(long reservedBytes) {
     return getReserveFileBytes(reservedBytes) / 2;

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +43,12 @@ public final class ReservingDisk implements Disk {
   /** Whether only root could use the file's blocks. Written under this object's monitor. */
   private volatile boolean isReleaseIneffective;
 
+  /** The name that {@link #lendReserve} gave the file. */
+  private volatile @Nullable String lentName;
+
+  /** Whether {@link #replenishReserve} has the file open. Guarded by this object's monitor. */
+  private boolean isReplenishing;
+
   public ReservingDisk(Disk disk, Settings settings) {
     this.reservedBytes = settings.get(FileServiceSettings.RESERVED_SPACE);
     this.disk = disk;
@@ -61,6 +68,46 @@ public final class ReservingDisk implements Disk {
     return isReleaseIneffective ? 0 : heldBytes;
   }
 
+  /**
+   * Returns the space that logs have only through {@link #lendReserve}. The value admits the
+   * metadata log alone.
+   */
+  long getLendableBytes() {
+    return lentName != null || (isReleaseIneffective && heldBytes > 0)
+        ? metadataReserveBytes / 2
+        : 0;
+  }
+
+  /**
+   * If only root could use released blocks, renames the file to {@code name}, so that the journal
+   * overwrites them in place. Returns whether it did. Blocks.
+   */
+  public synchronized boolean lendReserve(String name) throws IOException {
+    loadReserve();
+    if (!isReleaseIneffective || heldBytes == 0 || isReplenishing) {
+      return false;
+    }
+    disk.renameFile(FILE_NAME, name);
+    lentName = name;
+    heldBytes = 0;
+    LOGGER.warn(
+        "only root can allocate blocks: the journal now overwrites the file '{}'", FILE_NAME);
+    disk.syncDirectory();
+    return true;
+  }
+
+  /** Returns whether {@code name} is the former reserve file, and the only space for logs. */
+  public boolean isLent(String name) {
+    return name.equals(lentName);
+  }
+
+  /** Records that the file {@code name} takes no further write. */
+  public void endLoan(String name) {
+    if (isLent(name)) {
+      lentName = null;
+    }
+  }
+
   boolean isReserveComplete() {
     return heldBytes == targetBytes;
   }
@@ -75,6 +122,9 @@ public final class ReservingDisk implements Disk {
       heldBytes = 0;
     }
     affordableBytes = Math.max(affordableBytes, heldBytes);
+    if (lentName != null && disk.getFreeBytes() >= metadataReserveBytes) {
+      lentName = null;
+    }
     privilegedSpace.measureCapacity();
     privilegedSpace.synchronizeCapacity(heldBytes);
     isReleaseIneffective = isReleaseIneffective && privilegedSpace.wouldAbsorbRelease(heldBytes, 0);
@@ -85,6 +135,19 @@ public final class ReservingDisk implements Disk {
     if (measureSpareBytes() < BLOCK_BYTES) {
       return;
     }
+    setReplenishing(true);
+    try {
+      growFile();
+    } finally {
+      setReplenishing(false);
+    }
+  }
+
+  private synchronized void setReplenishing(boolean isReplenishing) {
+    this.isReplenishing = isReplenishing;
+  }
+
+  private void growFile() throws IOException {
     disk.createFile(FILE_NAME);
     // A file system that compresses would allocate nothing for zeros.
     byte[] content = new byte[disk.getTransferBuffer().capacity()];

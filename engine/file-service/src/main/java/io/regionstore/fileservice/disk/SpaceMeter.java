@@ -30,6 +30,12 @@ final class SpaceMeter {
     return getHeldBytes() < measuredHeldBytes ? Math.min(usableBytes, getHeldBytes()) : usableBytes;
   }
 
+  /** As {@link #getUsableBytes}, with the space that only the journal can overwrite. */
+  long getUsableLogBytes() {
+    return getUsableBytes()
+        + (disk instanceof ReservingDisk reserving ? reserving.getLendableBytes() : 0);
+  }
+
   void claimBytes(long byteCount) {
     freeBytes -= byteCount;
   }

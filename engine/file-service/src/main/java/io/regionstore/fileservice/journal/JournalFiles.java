@@ -6,6 +6,7 @@ import io.regionstore.fileservice.disk.DiskScheduler;
 import io.regionstore.fileservice.disk.DiskScheduler.Priority;
 import io.regionstore.fileservice.disk.Page;
 import io.regionstore.fileservice.disk.RecycledFiles;
+import io.regionstore.fileservice.disk.ReservingDisk;
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.Futures;
@@ -21,6 +22,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files of the journal: a queue that grows by recycled files, and shrinks only at its oldest
@@ -84,6 +86,12 @@ public final class JournalFiles {
   /** Records that {@code file} and its predecessors get no further commit. */
   void closeThrough(JournalFile file) {
     lastClosedSequence = file.getSequence();
+    endLoan(file);
+  }
+
+  /** Returns whether no successor of {@code file} could allocate a block. */
+  boolean isLastSpace(JournalFile file) {
+    return disk instanceof ReservingDisk reserving && reserving.isLent(file.getName());
   }
 
   /** Returns the oldest file, unless commits may still be written to it. */
@@ -123,14 +131,13 @@ public final class JournalFiles {
     var file = new JournalFile(disk, ++lastSequence, environment.getRandom().nextLong());
     String recycledName = recycledFiles.takeFile(Long.MAX_VALUE);
     return scheduler
-        .run(
-            Priority.URGENT,
-            () -> RecycledFiles.createDurableFile(disk, file.getName(), recycledName))
+        .run(Priority.URGENT, () -> createDiskFile(file.getName(), recycledName))
         .whenComplete(
             (_, failure) -> {
               if (failure == null) {
                 addFile(file);
               } else {
+                endLoan(file);
                 scheduler.deleteFile(disk, file.getName());
               }
             })
@@ -167,6 +174,20 @@ public final class JournalFiles {
 
   public void deleteRecycledFiles() {
     recycledFiles.deleteAllFiles();
+  }
+
+  private void createDiskFile(String name, @Nullable String recycledName) throws IOException {
+    if (recycledName != null
+        || !(disk instanceof ReservingDisk reserving)
+        || !reserving.lendReserve(name)) {
+      RecycledFiles.createDurableFile(disk, name, recycledName);
+    }
+  }
+
+  private void endLoan(JournalFile file) {
+    if (disk instanceof ReservingDisk reserving) {
+      reserving.endLoan(file.getName());
+    }
   }
 
   private void addFile(JournalFile file) {

@@ -94,9 +94,9 @@ final class JournalWriter {
     return lastManifest;
   }
 
-  /** Closes the oldest file before it is full, unless a commit is running. */
+  /** Closes the oldest file before it is full, unless a commit is running or would need it. */
   void closeIfIdle(JournalFile oldestFile) {
-    if (isRunning) {
+    if (isRunning || files.isLastSpace(oldestFile)) {
       return;
     }
     if (oldestFile.equals(activeFile)) {

@@ -151,7 +151,7 @@ final class ReplicaService {
       store.getSpace().claimSpace(spaceClass, Page.BYTES);
     }
     CompletableFuture<Void> creation =
-        store.createForWriter(fileId, request.getIsLogSegment(), request.getExpectedLength());
+        store.createForWriter(fileId, spaceClass, request.getExpectedLength());
     store.getReplica(fileId).setSpaceClass(spaceClass);
     if (request.getForwardingPeersCount() > 0) {
       store
@@ -164,11 +164,16 @@ final class ReplicaService {
     return creation;
   }
 
-  private static SpaceClass getSpaceClass(CreateRequest request) {
+  private SpaceClass getSpaceClass(CreateRequest request) {
     if (request.getIsLogSegment()) {
       return request.getIsMetadata() ? SpaceClass.METADATA_LOG : SpaceClass.REGION_LOG;
     }
-    return request.getIsSpill() ? SpaceClass.SPILL_FILE : SpaceClass.STORE_FILE;
+    return request.getIsSpill()
+        ? SpaceClass.classifySpill(
+            request.getIsMetadata(),
+            request.getExpectedLength(),
+            store.getSpace().getLogSpace().reservedBytes())
+        : SpaceClass.STORE_FILE;
   }
 
   private CompletableFuture<Void> append(AppendRequest request) {
@@ -338,6 +343,10 @@ final class ReplicaService {
             acceptsReplicas && store.getSpace().acceptsWrites(SpaceClass.STORE_FILE))
         .setAcceptsSpillFiles(
             acceptsReplicas && store.getSpace().acceptsWrites(SpaceClass.SPILL_FILE))
+        .setAcceptsSmallSpillFiles(
+            acceptsReplicas && store.getSpace().acceptsWrites(SpaceClass.SMALL_SPILL_FILE))
+        .setAcceptsMetadataSpillFiles(
+            acceptsReplicas && store.getSpace().acceptsWrites(SpaceClass.METADATA_SPILL_FILE))
         .setIsSpaceLow(store.getSpace().isNearlyFull())
         .setHasInvalidCertificate(!hasValidCertificate.getAsBoolean())
         .setSupportsSourceLayout(true)

@@ -8,6 +8,7 @@ import io.regionstore.fileservice.disk.DiskSpace;
 import io.regionstore.fileservice.disk.RecycledFiles;
 import io.regionstore.fileservice.disk.ReplicaName;
 import io.regionstore.fileservice.disk.ReservingDisk;
+import io.regionstore.fileservice.disk.SpaceClass;
 import io.regionstore.fileservice.journal.Journal;
 import io.regionstore.runtime.Disk;
 import io.regionstore.runtime.ErrorCode;
@@ -106,15 +107,18 @@ final class ReplicaStore {
   /**
    * Registers a writable replica at once, and completes when a store file's disk file is durable.
    */
-  CompletableFuture<Void> createForWriter(long fileId, boolean isLogSegment, long expectedLength) {
-    if (isLogSegment) {
+  CompletableFuture<Void> createForWriter(long fileId, SpaceClass spaceClass, long expectedLength) {
+    if (spaceClass.isLog()) {
       // Nothing is stored, because an unknown file is reported as an empty replica.
       addJournalReplica(fileId, /* isNew= */ true, null);
       return Futures.completedVoid();
     }
     ReplicaName name = createName(fileId, false);
     FileReplica replica =
-        FileReplica.forWriter(scheduler, ReservingDisk.excludeReserve(disk), name);
+        FileReplica.forWriter(
+            scheduler,
+            spaceClass.mayUseReserve() ? disk : ReservingDisk.excludeReserve(disk),
+            name);
     replicas.put(fileId, replica);
     // What a store file leaves unused is freed when it is finished.
     String recycledName = recycledFiles.takeFile(expectedLength + expectedLength / 8);

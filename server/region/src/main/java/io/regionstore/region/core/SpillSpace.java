@@ -32,9 +32,11 @@ public record SpillSpace(FileService fileService, ClusterView cluster) {
         - (Math.max(0, usage.getTotalBytes() - usage.getOwnBytes()) + ownBytes);
   }
 
-  /** Returns whether files of {@code byteCount} fit as spills, but not as other store files. */
+  /** Returns whether files of {@code byteCount} may fit as spills, but not as other store files. */
   public boolean acceptsOnlyAsSpill(long byteCount) {
-    return fileService.lacksStoreFileSpace() && byteCount <= fileService.getSpillCapacityBytes();
+    return fileService.lacksStoreFileSpace()
+        && byteCount
+            <= Math.max(fileService.getSpillCapacityBytes(), FileService.MAX_SMALL_SPILL_BYTES);
   }
 
   private int getServerCount() {

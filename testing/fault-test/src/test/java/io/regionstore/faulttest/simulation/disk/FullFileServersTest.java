@@ -16,6 +16,7 @@ import io.regionstore.client.TableDefinition;
 import io.regionstore.client.UndoMode;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
+import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.GetRequest;
@@ -23,6 +24,7 @@ import io.regionstore.protocol.GetResponse;
 import io.regionstore.protocol.Rejection;
 import io.regionstore.region.core.RegionSettings;
 import io.regionstore.simulation.NetworkRule;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -391,11 +393,30 @@ class FullFileServersTest {
 
   @Test
   @Tag("expected-failure")
-  void freesPurgedRowsBehindUnflushedRowOfOtherTableWithoutFreeSpace() {
+  void freesPurgedRowsBehindUnflushedRowsThatExceedQuarterOfReserve() {
     writeRowsBehindRowOfOtherTable();
+    script.await(
+        script.createClient().getAsyncTable("other").put("second", FAMILY, "q", createValue(15)));
     runWithoutFreeSpace(Duration.ofSeconds(5));
 
     assertThatThrownBy(this::assertPurgeFreesLog).hasMessageContaining("unfreed bytes");
+    assertThat(script.cluster.getNodes(Node.Role.FILE_SERVER))
+        .allSatisfy(
+            node -> assertThat(node.getDisk().getSizeBytes("reserve")).isGreaterThan(3L << 20));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void freesPurgedRowsBehindUnflushedRowOfOtherTableWithoutFreeSpace(boolean restartsServer) {
+    Node server = writeRowsBehindRowOfOtherTable();
+    runWithoutFreeSpace(Duration.ofSeconds(5));
+    if (restartsServer) {
+      server.getProcess().kill();
+      server.start();
+      assertThat(script.get("first")).contains("value");
+    }
+
+    assertPurgeFreesLog();
   }
 
   @Test
@@ -407,20 +428,20 @@ class FullFileServersTest {
     nodes.forEach(Node::start);
     script.simulation.runFor(Duration.ofSeconds(30));
 
-    assertThat(nodes)
-        .allSatisfy(
-            node -> assertThat(node.getDisk().getSizeBytes("reserve")).isGreaterThan(3L << 20));
+    assertRootHasGainedLittle();
   }
 
   @Test
   void keepsReserveWhileReleasedBlocksAreOnlyForRoot() {
     fillPrivilegedBlocks(16 << 20);
 
-    assertThat(script.cluster.getNodes(Node.Role.FILE_SERVER))
-        .allSatisfy(
-            node -> assertThat(node.getDisk().getSizeBytes("reserve")).isGreaterThan(3L << 20));
+    assertRootHasGainedLittle();
     setFreeBytes(1 << 30);
     script.put("second", "value");
+    script.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(script.cluster.getNodes(Node.Role.FILE_SERVER))
+        .extracting(node -> node.getDisk().getSizeBytes("reserve"))
+        .containsOnly(4L << 20);
     assertCheckAndPurgeSucceed();
   }
 
@@ -431,13 +452,40 @@ class FullFileServersTest {
     assertCheckAndPurgeSucceed();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6})
+  void purgesAfterRootHasFilledPrivilegedBlocks(int delayMinutes) {
+    script.await(script.admin.createTable(TableDefinition.create("other").withFamily(FAMILY)));
+    script.await(script.createClient().getAsyncTable("other").put("row", FAMILY, "q", "value"));
+    fillPrivilegedBlocks(16 << 20);
+    script.simulation.runFor(Duration.ofMinutes(delayMinutes));
+
+    assertCheckAndPurgeSucceed();
+
+    script.cluster.getNodes().forEach(node -> node.getProcess().kill());
+    script.cluster.getNodes(Node.Role.FILE_SERVER).forEach(node -> node.getDisk().losePower());
+    setFreeBytes(1 << 30);
+    script.cluster.getNodes().forEach(Node::start);
+    assertThat(script.scanValues("other")).containsExactly("value");
+    assertThatThrownBy(() -> script.get("first")).hasMessageContaining("does not exist");
+  }
+
   @Test
   @Tag("expected-failure")
-  void purgesAfterRootHasFilledPrivilegedBlocks() {
+  void purgesAgainAfterRestartOnDisksWhosePrivilegedBlocksRootHasFilled() {
+    List<Node> nodes = script.cluster.getNodes(Node.Role.FILE_SERVER);
+    script.await(script.admin.createTable(TableDefinition.create("other").withFamily(FAMILY)));
     fillPrivilegedBlocks(16 << 20);
+    script.await(script.admin.dropTable("other", UndoMode.PURGE));
+    nodes.forEach(node -> node.getProcess().kill());
+    nodes.forEach(Node::start);
 
-    assertThatThrownBy(() -> script.await(script.admin.dropTable(TABLE, UndoMode.PURGE)))
-        .hasMessageContaining("timed out");
+    CompletableFuture<?> purge = script.admin.dropTable(TABLE, UndoMode.PURGE);
+    script.simulation.runFor(Duration.ofSeconds(25));
+
+    assertThat(purge).isNotDone();
+    setFreeBytes(1 << 30);
+    script.await(purge);
   }
 
   @Test
@@ -467,6 +515,22 @@ class FullFileServersTest {
 
     setFreeBytes(1 << 30);
     assertThat(script.scanKeys(Scan.ALL)).hasSize(rowCount);
+  }
+
+  @Test
+  void opensRegionsThatFitWhileOtherRegionOfSameLogHasNoMemoryOrFreeSpace() {
+    script.splitAt("g");
+    script.splitAt("s");
+    int rowCount = restartWithFullMemtables("2MiB");
+    runWithoutFreeSpace(Duration.ofSeconds(30));
+
+    assertThat(script.get("first")).contains("value");
+    assertThat(script.get("unwritten")).isEmpty();
+
+    setFreeBytes(1 << 30);
+    assertThat(script.scanKeys(Scan.ALL)).hasSize(rowCount);
+    script.splitAt("c");
+    assertThat(script.await(script.admin.checkCluster()).violations()).isEmpty();
   }
 
   /** A value that repeats in one batch takes far less space in the log than in a store file. */
@@ -557,13 +621,14 @@ class FullFileServersTest {
 
   @Test
   void reportsFullMetadataMemtableWithoutSpillSpace() {
-    fillMetadataMemtableWithoutSpillSpace();
+    NetworkRule spillLoss = fillMetadataMemtableWithoutSpillSpace();
 
     assertThat(script.await(script.admin.checkCluster()).violations())
         .singleElement()
         .asString()
         .contains("are too full for a flush of the metadata region");
     assertThat(script.get("first")).contains("value");
+    spillLoss.remove();
     setFreeBytes(11 << 20);
     script.simulation.runFor(Duration.ofSeconds(15));
     assertCheckAndPurgeSucceed();
@@ -591,15 +656,45 @@ class FullFileServersTest {
   }
 
   @Test
+  void purgesAfterTakeoversHaveWrittenMoreThanDoubledMetadataMemtable() {
+    createLargeCatalog();
+
+    restartRegionServersWithoutFreeSpace();
+
+    assertThat(script.get("first")).contains("value");
+    assertCheckAndPurgeSucceed();
+  }
+
+  @Test
   @Tag("expected-failure")
-  void purgesAfterTakeoversHaveFilledDoubledMetadataMemtable() {
-    fillMetadataMemtableWithoutSpillSpace();
-    script.cluster.getNodes(Node.Role.REGION_SERVER).forEach(node -> node.getProcess().kill());
-    script.cluster.getNodes(Node.Role.REGION_SERVER).forEach(Node::start);
-    runWithoutFreeSpace(Duration.ofSeconds(5));
+  void purgesAfterTakeoversWithLessThanQuarterOfReserve() throws IOException {
+    createLargeCatalog();
+    for (Node node : script.cluster.getNodes(Node.Role.FILE_SERVER)) {
+      try (var file = node.getDisk().openFile("reserve")) {
+        file.truncate(1000 << 10);
+      }
+    }
+
+    restartRegionServersWithoutFreeSpace();
 
     assertThatThrownBy(() -> script.await(script.admin.dropTable(TABLE, UndoMode.PURGE)))
         .hasMessageContaining("timed out");
+  }
+
+  private void createLargeCatalog() {
+    restartMastersWithSmallMemtable();
+    for (int index = 0; index < 60; index++) {
+      script.splitAt(createLongKey(index));
+    }
+  }
+
+  private void restartRegionServersWithoutFreeSpace() {
+    runWithoutFreeSpace(Duration.ofSeconds(5));
+    for (int round = 0; round < 3; round++) {
+      script.cluster.getNodes(Node.Role.REGION_SERVER).forEach(node -> node.getProcess().kill());
+      script.cluster.getNodes(Node.Role.REGION_SERVER).forEach(Node::start);
+      runWithoutFreeSpace(Duration.ofSeconds(10));
+    }
   }
 
   @ParameterizedTest
@@ -710,8 +805,14 @@ class FullFileServersTest {
     script.simulation.runFor(Duration.ofSeconds(15));
   }
 
-  private void fillMetadataMemtableWithoutSpillSpace() {
+  /** Returns the rule that keeps spills out of the reserve files, as release 0.4.0 does. */
+  private NetworkRule fillMetadataMemtableWithoutSpillSpace() {
     restartMastersWithSmallMemtable();
+    NetworkRule spillLoss =
+        script
+            .simulation
+            .getNetwork()
+            .dropMessages(NetworkRule.matchRequests(FileMethods.STORE_FILE_WRITER.create()));
     script.await(script.admin.createTable(TableDefinition.create("other").withFamily(FAMILY)));
     CompletableFuture<?> split;
     int index = 0;
@@ -719,6 +820,7 @@ class FullFileServersTest {
       split = script.admin.splitRegion("other", createLongKey(index++).getBytes(UTF_8));
       runWithoutFreeSpace(Duration.ofSeconds(1));
     } while (split.state() == Future.State.SUCCESS);
+    return spillLoss;
   }
 
   private static String createLongKey(int index) {
@@ -745,7 +847,7 @@ class FullFileServersTest {
     // A log's rows are flushed after 4 minutes at the latest.
     script.simulation.runFor(Duration.ofSeconds(270));
 
-    assertThat(script.scanValues("other")).containsExactly("value");
+    assertThat(script.scanValues("other")).startsWith("value");
     for (Node node : script.cluster.getNodes(Node.Role.FILE_SERVER)) {
       assertThat(node.getDisk().getUsedBytes() - node.getDisk().getSizeBytes("reserve"))
           .as("unfreed bytes")
@@ -792,6 +894,13 @@ class FullFileServersTest {
     setFreeBytes(-privilegedBytes);
     CompletableFuture<?> _ = script.table.put("row", FAMILY, "q", "value");
     script.simulation.runFor(Duration.ofSeconds(30));
+  }
+
+  /** The reserve files have 4 MiB. */
+  private void assertRootHasGainedLittle() {
+    assertThat(script.cluster.getNodes(Node.Role.FILE_SERVER))
+        .allSatisfy(
+            node -> assertThat(node.getDisk().getPrivilegedFreeBytes()).isLessThan(1L << 20));
   }
 
   private void fillDisksWithoutReserve() {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -72,6 +73,36 @@ class MasterMemoryTest {
         "retention rules of all tables");
     script.assertRejected(script.admin.createSnapshot("a", "excess"), "would exceed its limit");
     script.await(script.admin.alterTable("a", List.of(new TableChange.DropFamily("f0"))));
+  }
+
+  /** Release 0.4.0 admitted such schemas in the smaller heap. The simulation has no real limit. */
+  @Test
+  @Tag("expected-failure")
+  void startsWithinHeapAlthoughDistinctRulesExceedIt() {
+    ScriptedCluster script = startCluster("master.max-heap-size", "64MiB");
+    for (int tableIndex = 0; tableIndex < 4; tableIndex++) {
+      TableDefinition definition = TableDefinition.create("table-" + tableIndex);
+      for (int familyIndex = 0; familyIndex < 28; familyIndex++) {
+        int firstVersionCount = 1 + 50 * (28 * tableIndex + familyIndex);
+        Retention[] rules =
+            IntStream.range(firstVersionCount, firstVersionCount + 50)
+                .mapToObj(Retention::keepVersions)
+                .toArray(Retention[]::new);
+        definition = definition.withFamily("f" + familyIndex, Retention.expireOnAny(rules));
+      }
+      script.await(script.admin.createTable(definition));
+    }
+
+    for (Node master : script.cluster.getNodes(Node.Role.MASTER)) {
+      master.getProcess().kill();
+      master.overrideSetting(MasterSettings.MAX_HEAP_SIZE, "99000B");
+      master.start();
+    }
+
+    assertThat(script.await(script.admin.checkCluster()).violations())
+        .anySatisfy(
+            violation ->
+                assertThat(violation).containsPattern("metadataBytes=\\d{6,}, heapBytes=99000"));
   }
 
   @Test
