@@ -12,12 +12,13 @@ The CSV form has one record per cell, and `ReportingConsumer` judged each record
 A record with broken quoting has no known key, so the row before it is not imported either, and the error names that row's first line.
 
 Joining the cells into one record was rejected by reading: `--bulk` limits a record to 32 MiB and derives a checksum from the records, so large rows would fail and the checksums would differ from those of 0.4.0.
+A second tester cut a key inside a character, which was then no prefix. The tests' consumer had hidden that, because it kept the good records of a bad row.
 The first version reported the row before broken quoting as an error of its own. `TruncatedExportTest` rightly expects one error per cut.
 
 ## Cost
 
 The buffer holds up to 64 MiB, at 256 bytes per record beside its text. A longer run of one key is judged in parts, as a row above 32 MiB is written in parts. The time was not measured.
-`TruncatedExportTest` now expects one row fewer at the offsets that break the quoting.
+`TruncatedExportTest` now expects no record of a row that the cut may belong to.
 
 ## Test
 

@@ -32,7 +32,10 @@ final class CellRecordBuffer {
     String recordKey = keyIndex < fields.size() ? fields.get(keyIndex) : "";
     boolean mayBeCut = keyIndex == fields.size() - 1 && fields.size() < Exporter.CSV_COLUMNS.size();
     boolean continuesRow =
-        keyIndex >= fields.size() || (mayBeCut ? key.startsWith(recordKey) : key.equals(recordKey));
+        keyIndex >= fields.size()
+            || (mayBeCut
+                ? key.startsWith(removePartialCharacter(recordKey))
+                : key.equals(recordKey));
     if (!continuesRow || sizeBytes > Limits.MAX_ROW_BYTES) {
       if (!submitRow()) {
         return false;
@@ -42,6 +45,12 @@ final class CellRecordBuffer {
     records.add(record);
     sizeBytes += RECORD_OVERHEAD_BYTES + fields.stream().mapToLong(String::length).sum();
     return true;
+  }
+
+  private static String removePartialCharacter(String text) {
+    return text.endsWith(FieldText.DECODING_ERROR_MARK)
+        ? text.substring(0, text.length() - 1)
+        : text;
   }
 
   /** Drops the collected row, and returns its first line. */

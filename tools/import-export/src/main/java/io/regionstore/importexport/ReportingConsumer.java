@@ -55,7 +55,7 @@ abstract class ReportingConsumer implements RowConsumer {
       String scope =
           records.getFirst().lineNumber() == records.getLast().lineNumber()
               ? ""
-              : " (lines %d to %d are one row, and were skipped)"
+              : " (lines %d to %d have the same key, and were skipped)"
                   .formatted(records.getFirst().lineNumber(), records.getLast().lineNumber());
       reportError(lineNumber, exception.getMessage() + scope);
     }

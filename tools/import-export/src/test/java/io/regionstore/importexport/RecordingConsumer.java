@@ -1,5 +1,6 @@
 package io.regionstore.importexport;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -10,13 +11,16 @@ import java.util.function.Consumer;
 record RecordingConsumer(Consumer<InputRow> rowSink, List<String> messages) implements RowConsumer {
   @Override
   public boolean acceptRecords(List<InputRecord> records) {
+    var rows = new ArrayList<InputRow>();
     for (InputRecord record : records) {
       try {
-        rowSink.accept(record.parser().get());
+        rows.add(record.parser().get());
       } catch (IllegalArgumentException exception) {
         messages.add(record.lineNumber() + ": " + exception.getMessage());
+        return true;
       }
     }
+    rows.forEach(rowSink);
     return true;
   }
 

@@ -62,14 +62,28 @@ class TruncatedExportTest {
           Math.max(0, lines.size() - (isCsv ? 1 : 0) - (isLastLineComplete ? 0 : 1));
       // A record that has broken quoting has no known key, so the row before it may be
       // incomplete.
-      if (isCsv && hasBrokenQuoting(lines.getLast())) {
-        expectedRowCount--;
+      if (isCsv
+          && !isLastLineComplete
+          && (hasBrokenQuoting(lines.getLast()) || mayContinueRow(lines))) {
+        expectedRowCount -= lines.size() == 6 ? 2 : 1;
       }
 
       Outcome outcome = importPrefix(bytes, length, List.of());
 
       assertThat(outcome.rows()).as(prefix).isEqualTo(allRows.subList(0, expectedRowCount));
       assertThat(outcome.errors()).as(prefix).hasSize(isLastLineComplete ? 0 : 1);
+    }
+  }
+
+  @Test
+  void importsNoCellOfRowThatIsCutInsideItsSecondRecord() throws IOException {
+    String firstLines = "key,family,qualifier,timestamp,value\na,f,q,1,v\nSüd🚚,f,q,1,v\n";
+    byte[] bytes = (firstLines + "Süd🚚,f,r,1,v\n").getBytes(StandardCharsets.UTF_8);
+
+    for (int length = firstLines.getBytes(StandardCharsets.UTF_8).length + 1;
+        length < bytes.length;
+        length++) {
+      assertThat(importPrefix(bytes, length, List.of()).rows()).as("length=%d", length).hasSize(1);
     }
   }
 
@@ -86,6 +100,12 @@ class TruncatedExportTest {
         .singleElement()
         .asString()
         .startsWith("2: the export seems truncated");
+  }
+
+  /** Only the two records of the key c share a row. An empty prefix may begin any key. */
+  private static boolean mayContinueRow(List<String> lines) {
+    return lines.size() > 2
+        && (lines.size() == 5 || List.of("\"\"", "\uFFFD").contains(lines.getLast()));
   }
 
   /** A partial character is decoded as U+FFFD, which must not follow a closing quote. */
