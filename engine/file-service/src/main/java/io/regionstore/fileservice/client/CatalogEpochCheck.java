@@ -88,6 +88,17 @@ record CatalogEpochCheck(Catalog catalog, ClusterRestartCheck restartCheck) {
   void advanceOtherVersions(ServerDirectory directory, FileRecord file, RandomGenerator random) {
     var servers = new ArrayList<>(directory.getServers());
     servers.removeAll(directory.getServers(file));
+    advanceRandomVersions(servers, random);
+  }
+
+  /** The evidence of a passed check expires in a pause, and an idle cluster would not renew it. */
+  void renewRestartEvidence(ServerDirectory directory, RandomGenerator random) {
+    if (restartCheck.isEvidenceLost()) {
+      advanceRandomVersions(new ArrayList<>(directory.getServers()), random);
+    }
+  }
+
+  private void advanceRandomVersions(List<RemoteServer> servers, RandomGenerator random) {
     servers.removeIf(server -> !server.isOperational());
     if (!servers.isEmpty()) {
       Collections.shuffle(servers, random);

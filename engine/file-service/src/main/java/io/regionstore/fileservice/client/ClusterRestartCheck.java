@@ -70,6 +70,16 @@ final class ClusterRestartCheck {
     return statuses.size() < FileRecords.WRITE_QUORUM ? List.of() : statuses;
   }
 
+  /** Returns whether this client has passed the check, and a new one would wait nevertheless. */
+  boolean isEvidenceLost() {
+    List<RemoteServer> servers = directory.getServers();
+    return hasPassed
+        && servers.stream().filter(it -> !it.isResponsive() && !it.isDeclaredLost()).count()
+            >= FileRecords.WRITE_QUORUM
+        && !hasServerWithCatalogVersion(List.of())
+        && !areAllOfEarlierRelease(List.of());
+  }
+
   private long countServersWithoutStatus(List<String> registeredNames) {
     var names = new HashSet<>(registeredNames);
     directory.getServers().stream()

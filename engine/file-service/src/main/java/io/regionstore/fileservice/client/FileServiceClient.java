@@ -76,7 +76,12 @@ public final class FileServiceClient implements FileService {
             space,
             awaitedServers,
             metadataWaits);
-    environment.getEventLoop().execute(directory::start);
+    environment
+        .getEventLoop()
+        .execute(
+            () ->
+                directory.start(
+                    () -> epochCheck.renewRestartEvidence(directory, environment.getRandom())));
   }
 
   /** Stops polling the file servers, and abandons the open writers. */

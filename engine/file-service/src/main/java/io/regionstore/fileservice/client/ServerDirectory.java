@@ -86,13 +86,14 @@ public final class ServerDirectory {
     this.storeFilePlacement = new ReplicaPlacement(FileKind.STORE_FILE, random);
   }
 
-  void start() {
+  /** {@code pollListener} runs after the start of each poll. */
+  void start(Runnable pollListener) {
     PeriodicTasks.repeatWithDelay(
         context.environment().getEventLoop(),
         "polling the file servers",
         () -> pollCount < STARTUP_POLL_COUNT ? STARTUP_POLL_INTERVAL : POLL_INTERVAL,
         () -> !isStopped,
-        this::pollServers);
+        () -> pollServers().thenRun(pollListener));
   }
 
   void stop() {

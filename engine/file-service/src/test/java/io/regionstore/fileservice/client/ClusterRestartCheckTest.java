@@ -57,6 +57,21 @@ class ClusterRestartCheckTest {
     assertThat(check.isCompletedExceptionally()).isEqualTo(isPaused);
   }
 
+  @Test
+  void passesAfterPauseThatIdleClientHasSurvived() {
+    cluster.await(cluster.startClient().files().advanceAllCatalogVersions());
+    cluster.nodes.subList(0, 2).forEach(node -> node.process.kill());
+    cluster.nodes.getLast().process.pause();
+    cluster.runForSeconds(10);
+    cluster.nodes.getLast().process.resume();
+    cluster.runForSeconds(5);
+
+    CompletableFuture<Void> check = cluster.startClient().files().advanceCatalogVersions();
+    cluster.runForSeconds(3);
+
+    assertThat(check).isCompleted();
+  }
+
   private CompletableFuture<Void> checkWithEarlierRelease() {
     SimulatedFileCluster.Client client = cluster.startClient();
     var awaitedServers =
