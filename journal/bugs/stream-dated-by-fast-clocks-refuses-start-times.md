@@ -6,10 +6,12 @@
 
 **Cause.** The stream's start is the cluster time at which it was enabled, and nothing lowered it.
 
-**Fix.** `clock confirm` lowers every start that is later than the confirmed time to that time. An unconfirmed step back does not: if it is the error, a consumer would silently lack the writes from before the stream.
+**Fix.** The master lowers every start that is later than a confirmed time to that time, each second and at `clock confirm`. An unconfirmed step back does not: if it is the error, a consumer would silently lack the writes from before the stream.
 
-**Cost.** One change of the schema per such table.
+**Failed attempt.** At first only `clock confirm` did so. A second tester showed that a jump and its correction cancel, so the time counts as confirmed, and nobody runs the command.
+
+**Cost.** A pass over the tables each second, which was not measured, and one change of the schema per such table.
 
 **Remains.** Start times between the true start and the confirmation stay refused.
 
-**Test.** `StreamHistoryTest#acceptsStartTimeAfterCorrectionOfClocksThatDatedStream`.
+**Tests.** `StreamHistoryTest#acceptsStartTimeAfterCorrectionOfClocksThatDatedStream` and `ClockCorrectionTest#correctionLowersStartOfStreamThatWasEnabledDuringError`.

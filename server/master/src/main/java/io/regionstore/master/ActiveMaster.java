@@ -203,6 +203,7 @@ final class ActiveMaster {
     term.schedule(REPAIR_START_DELAY, repairer::start);
     new SnapshotCleaner(term, store).start();
     undoExpirer.start();
+    term.repeatTask(Duration.ofSeconds(1), "lowering stream starts", tableAdmin::lowerStreamStarts);
     snapshotLeases.start();
     term.runInBackground(undoSnapshots.rollBackPendingSchemaChanges(), "rolling back drops");
     term.runInBackground(tableAdmin.finishDrops(), "finishing a drop");

@@ -142,9 +142,7 @@ public final class Master implements Service {
                 .confirmTime(request.getExpectedTimeMicros())
                 .thenCompose(
                     status ->
-                        master
-                            .tableAdmin
-                            .correctStreamStarts(status.getClusterTimeMicros())
+                        Futures.awaitEnd(master.tableAdmin.lowerStreamStarts())
                             .thenApply(_ -> status)));
     serveIfActive(AdminMethods.GET_CLUSTER_STATUS, (master, request) -> master.getClusterStatus());
     serveIfActive(

@@ -14,6 +14,7 @@ import io.regionstore.master.store.TableRecord;
 import io.regionstore.master.term.KeyedSequencer;
 import io.regionstore.protocol.AlterTableRequest;
 import io.regionstore.protocol.CloneSnapshotRequest;
+import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.CreateTableRequest;
 import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.Empty;
@@ -204,33 +205,6 @@ public final class TableAdmin {
     return store.getTerm().getContext().environment().getRandom().nextInt();
   }
 
-  /**
-   * Lowers the streams' start times that are later than {@code confirmedMicros}, the correct time.
-   * Clocks that were ahead have dated them. A failure leaves a start time to the next confirmation.
-   */
-  public CompletableFuture<Void> correctStreamStarts(long confirmedMicros) {
-    return Futures.awaitAll(
-        List.copyOf(state.getTables()).stream()
-            .map(TableRecord::getSchema)
-            .filter(
-                schema ->
-                    schema.getChangeStreamStartMicros() > confirmedMicros
-                        && schema.getChangeStreamStartMicros()
-                            != StreamHistories.PENDING_START_MICROS)
-            .map(schema -> Futures.awaitEnd(lowerStreamStart(schema, confirmedMicros)))
-            .toList());
-  }
-
-  private CompletableFuture<TableSchema> lowerStreamStart(TableSchema expected, long startMicros) {
-    return updateSchema(
-        expected.getName(),
-        schema -> {
-          if (schema.getChangeStreamStartMicros() == expected.getChangeStreamStartMicros()) {
-            schema.setChangeStreamStartMicros(startMicros);
-          }
-        });
-  }
-
   /** A server acknowledges writes without changes until it has {@code visible}, or is fenced. */
   private CompletableFuture<TableSchema> finishStreamStart(TableSchema visible) {
     if (visible.getChangeStreamStartMicros() != StreamHistories.PENDING_START_MICROS) {
@@ -247,6 +221,32 @@ public final class TableAdmin {
             StreamHistories.addRestart(schema, drawRestartId());
           }
         });
+  }
+
+  /** Lowers each start of a stream that clocks have dated while they were ahead. */
+  public CompletableFuture<Void> lowerStreamStarts() {
+    return Futures.awaitAll(
+        List.copyOf(state.getTables()).stream()
+            .map(TableRecord::getSchema)
+            .filter(this::hasStreamStartInFuture)
+            .map(
+                found ->
+                    updateSchema(
+                        found.getName(),
+                        schema -> {
+                          if (hasStreamStartInFuture(schema.build())) {
+                            schema.setChangeStreamStartMicros(clock.estimateTimeMicros());
+                          }
+                        }))
+            .toList());
+  }
+
+  private boolean hasStreamStartInFuture(TableSchema schema) {
+    long startMicros = schema.getChangeStreamStartMicros();
+    return startMicros != StreamHistories.PENDING_START_MICROS
+        && ClusterTimes.filterForwardStep(startMicros - clock.estimateTimeMicros()) > 0
+        && clock.isSynchronized()
+        && !clock.hasUnconfirmedStep();
   }
 
   private <T> CompletableFuture<T> awaitVisible(T result) {

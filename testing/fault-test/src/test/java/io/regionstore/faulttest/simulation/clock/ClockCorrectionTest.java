@@ -9,6 +9,7 @@ import io.regionstore.client.Condition;
 import io.regionstore.client.LoadFileBuilder;
 import io.regionstore.client.Retention;
 import io.regionstore.client.RowMutation;
+import io.regionstore.client.TableChange;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.Node.Role;
@@ -24,6 +25,23 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every clock is wrong for a while, and is then corrected. */
 class ClockCorrectionTest extends ClockScenario {
+
+  @Test
+  void correctionLowersStartOfStreamThatWasEnabledDuringError() {
+    stepClocks(CLOCK_ERROR);
+    script.await(
+        script.admin.alterTable(
+            TABLE, List.of(new TableChange.SetChangeRetention(Duration.ofDays(7)))));
+    long minStartMicros = getWallClockMicros() - CLOCK_ERROR.toNanos() / 1_000;
+
+    stepClocks(Duration.ZERO);
+
+    assertThat(
+            script.readMetadataRows().stream()
+                .map(row -> row.getTable().getSchema().getChangeStreamStartMicros())
+                .reduce(0L, Math::max))
+        .isBetween(minStartMicros, getWallClockMicros());
+  }
 
   @Test
   void compactionKeepsHiddenCellsAcrossFailoverAndPowerLoss() {
