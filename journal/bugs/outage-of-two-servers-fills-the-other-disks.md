@@ -6,6 +6,8 @@ A model tester killed two of eight file servers whose disks were half full of 4 
 
 **Fix.** While the cluster has as many member domains as a file has shards, the file does not return to replicas, and it takes the narrower code only on targets that keep a quarter of their space free. A decommission or a declaration lifts both limits.
 
+Files that are close to their last redundancy [later got exceptions](undeclared-outage-leaves-files-without-redundancy.md).
+
 **Rejected.** A larger multiple of the reserved space: it is negligible on a large disk.
 
 **Cost.** During such an outage, files that exceed these limits stay under-replicated until the servers return or are declared lost, as in 0.4.0. Two cases of `ShrunkClusterTest#convergesAboveReservedSpace` required dead servers to make repair fill the disks. They now declare the loss, and two new cases have dead servers and emptier disks.

@@ -8,6 +8,6 @@ An independent model tester restarted a cluster with 300 flushed regions and the
 
 **Cost.** One ZooKeeper read per 128 uncached files of an opening. The cache now holds the records of all of a server's regions, also beyond 100,000. Without a quorum, a region with files usually cannot move.
 
-**What remains.** The opening does not wait for the load. A quorum that is lost before the load ends still leaves those files unreadable until it returns.
+The opening does not wait for the load. [A later fix](reads-fail-without-a-current-record.md) covers a quorum that is lost before the load ends.
 
 **Test.** `ReadsWithoutQuorumTest` failed before the fix.

@@ -8,7 +8,6 @@ An independent model tester decommissioned two of eight file servers, and killed
 
 **Cost.** Two more batched reads of the coordinators every 30 s for each shard of a region server, and up to 16 more while file servers leave. Neither was measured. A change of layout needs its space for 32 s longer.
 
-**What remains.** A server that has missed the change, or has more than 2,048 changing records, needs the coordinators for its next read of the file.
-Asking the file servers for the shards was not tried. It would also find those of a rejected conversion, and would not help a new owner that has no record at all.
+A server that had missed the change, or had more than 2,048 changing records, still needed the coordinators until [a later fix](reads-fail-without-a-current-record.md).
 
-**Tests.** `ShrunkClusterTest#readsWithoutCoordinatorsAtAnyTimeAfterDrain` and `#reloadsRecordWhoseServersGiveNoSignOfItsChange`. `DegradedReadTest#readsWithoutCoordinatorsAfterMissedConversion` is the expected failure.
+**Tests.** `ShrunkClusterTest#readsWithoutCoordinatorsAtAnyTimeAfterDrain` and `#reloadsRecordWhoseServersGiveNoSignOfItsChange`.

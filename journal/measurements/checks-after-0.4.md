@@ -28,7 +28,6 @@ These come from reading the code. None was reproduced.
 ### Masters and the file service
 
 - While one master runs 0.4.0, the two may rewrite the list of nodes once a second each.
-- Repair does not fall back to moving shards while a planned change of code keeps failing.
 
 ### Clients and the gateway
 

@@ -81,6 +81,11 @@ public final class FileMethods {
           InventoryRequest.parser(),
           InventoryResponse.parser());
 
+  /** Lists the replica and the shards of one file. Release 0.4.0 lacks it. */
+  public static final RpcMethod<FileRequest, InventoryResponse> FIND_REPLICAS =
+      RpcMethod.ofProtobuf(
+          330, "FindReplicas", TrafficClass.DATA, FileRequest.parser(), InventoryResponse.parser());
+
   /** Responds once the server has synced this catalog version or a newer one. */
   public static final RpcMethod<CatalogVersionRequest, NoContent> STORE_CATALOG_VERSION =
       defineMethod(

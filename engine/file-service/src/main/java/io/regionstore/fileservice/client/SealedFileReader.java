@@ -26,6 +26,7 @@ final class SealedFileReader {
   private final ServerDirectory directory;
   private final SealedFileCache cache;
   private final AwaitedServers metadataWaits;
+  private final FileLocator locator;
   private final HedgedReader reader;
   private final ShardReader shardReader;
 
@@ -40,23 +41,34 @@ final class SealedFileReader {
     this.directory = directory;
     this.cache = cache;
     this.metadataWaits = metadataWaits;
+    this.locator = new FileLocator(environment.getEventLoop(), directory, cache);
     this.reader = new HedgedReader(context, directory, cache);
     this.shardReader = new ShardReader(environment, directory, cache);
   }
 
   CompletableFuture<byte[]> read(long fileId, long offset, int length) {
-    return readRange(cache.getFile(fileId), fileId, offset, length)
+    // A master needs the coordinators anyway, and names the awaited servers from their records.
+    CompletableFuture<FileRecord> file =
+        isMetadata ? cache.getFile(fileId) : locator.getFile(fileId, offset + length);
+    return readRange(file, fileId, offset, length)
         .exceptionallyCompose(
             failure ->
                 StoreException.getCode(failure) == ErrorCode.CORRUPTED
                     ? failedFuture(failure)
                     : FileServiceClient.retryBriefly(
                         environment,
-                        () -> readRange(reloadIfReachable(fileId), fileId, offset, length)));
+                        () ->
+                            readRange(
+                                reloadIfReachable(fileId, offset + length),
+                                fileId,
+                                offset,
+                                length)));
   }
 
-  private CompletableFuture<FileRecord> reloadIfReachable(long fileId) {
-    return cache.reloadFile(fileId).exceptionallyCompose(failure -> cache.getFile(fileId));
+  private CompletableFuture<FileRecord> reloadIfReachable(long fileId, long endOffset) {
+    return isMetadata
+        ? cache.reloadFile(fileId).exceptionallyCompose(failure -> cache.getFile(fileId))
+        : locator.reloadFile(fileId, endOffset);
   }
 
   private CompletableFuture<byte[]> readRange(

@@ -2,6 +2,7 @@ package io.regionstore.fileservice.erasure;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A file server stores a shard as a replica with an id of its own: the file's id with bit 63 set,
@@ -21,6 +22,14 @@ public final class ShardIds {
 
   public static boolean isShardId(long replicaId) {
     return replicaId < 0;
+  }
+
+  /** Returns {@code fileId}, and the ids that its shards have in any code. */
+  public static List<Long> listReplicaIds(long fileId) {
+    return Stream.concat(
+            Stream.of(fileId),
+            IntStream.range(0, SLOT_COUNT).mapToObj(slot -> createShardId(fileId, slot)))
+        .toList();
   }
 
   /** Returns the ids of the files to which the replica or shard {@code replicaId} can belong. */

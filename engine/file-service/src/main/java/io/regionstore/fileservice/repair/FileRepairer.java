@@ -176,6 +176,7 @@ public final class FileRepairer {
     inventoriedServerNames = inventory.getServers().getServerNames();
     queue.setServerCount(inventoriedServerNames.size());
     failedTargetsByFileId.keySet().removeIf(fileId -> !inventory.containsFile(fileId));
+    shardRepairer.removeDeletedFiles(inventory);
     long nowNanos = environment.getEventLoop().getMonotonicNanos();
     forecast.addSample(nowNanos, inventory.getServers().getFreeBytesByName());
     return Futures.computeInBackground(environment, () -> createReplicaTasks(inventory, nowNanos))

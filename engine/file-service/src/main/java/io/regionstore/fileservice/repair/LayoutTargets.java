@@ -41,13 +41,15 @@ record LayoutTargets(
   /** Page headers take less than this fraction of the payload. */
   private static final int PAGE_OVERHEAD_DIVISOR = 64;
 
-  /** Keeps a quarter of the space free: one free byte for this many stored bytes. */
-  private static final int STORED_BYTES_PER_FREE_BYTE = 3;
+  private static final int FREE_SPACE_DIVISOR = 4;
 
-  /** Returns up to three servers. */
-  List<ServerStatus> chooseReplicaTargets(double margin) {
+  /** Returns up to three servers. Unless {@code mayFillDisks}, each keeps a quarter free. */
+  List<ServerStatus> chooseReplicaTargets(double margin, boolean mayFillDisks) {
     return chooseTargets(
-        Collections.nCopies(FileRecords.REPLICA_COUNT, fileId), fileLength, margin, _ -> true);
+        Collections.nCopies(FileRecords.REPLICA_COUNT, fileId),
+        fileLength,
+        margin,
+        server -> mayFillDisks || keepsQuarterFree(server, fileLength));
   }
 
   /**
@@ -75,12 +77,12 @@ record LayoutTargets(
     return computeSpareBytes(server, code.getShardLength(fileLength), DEFAULT_MARGIN) >= 0;
   }
 
+  /** Both terms of the capacity are from one inventory, so later builds do not reduce it. */
   private boolean keepsQuarterFree(RemoteServer server, long length) {
     ServerInventory stored = inventory.getServers().getInventoriesByName().get(server.getName());
     return stored != null
         && computeSpareBytes(server, length, DEFAULT_MARGIN)
-            >= (stored.sumIntactBytes() + mover.getIncomingBytes(server) + length)
-                / STORED_BYTES_PER_FREE_BYTE;
+            >= (stored.sumIntactBytes() + stored.getStatus().getFreeBytes()) / FREE_SPACE_DIVISOR;
   }
 
   /** Returns a server for each of {@code replicaIds} in their order, or fewer servers. */

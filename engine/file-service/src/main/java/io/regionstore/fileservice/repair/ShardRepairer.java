@@ -12,6 +12,7 @@ import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,14 +31,24 @@ final class ShardRepairer {
   /** A new layout rewrites the whole file, so it waits longer than the rebuild of one shard. */
   private static final int LAYOUT_CHANGE_DELAY_FACTOR = 4;
 
+  /** A new layout needs all of its targets. After this many failures, single shards go first. */
+  private static final int MAX_LAYOUT_FAILURE_COUNT = 3;
+
   private final ServerDirectory directory;
   private final ShardMover mover;
   private final Supplier<Duration> repairDelay;
+
+  /** The consecutive failures of each file's change of layout. */
+  private final Map<Long, Integer> failureCountsByFileId = new HashMap<>();
 
   ShardRepairer(ServerDirectory directory, ShardMover mover, Supplier<Duration> repairDelay) {
     this.directory = directory;
     this.mover = mover;
     this.repairDelay = repairDelay;
+  }
+
+  void removeDeletedFiles(ReplicaInventory inventory) {
+    failureCountsByFileId.keySet().removeIf(fileId -> !inventory.containsFile(fileId));
   }
 
   CompletableFuture<Void> repairFile(ReplicaInventory inventory, long fileId, FileRecord file) {
@@ -67,7 +78,8 @@ final class ShardRepairer {
               case UnlistedCopies.Shards(var layout, var intactIndexes) -> {
                 List<ServerStatus> targets =
                     new LayoutTargets(directory, mover, inventory, fileId, file.getSealedLength())
-                        .chooseReplicaTargets(LayoutTargets.DEFAULT_MARGIN);
+                        .chooseReplicaTargets(
+                            LayoutTargets.DEFAULT_MARGIN, /* mayFillDisks= */ true);
                 yield targets.isEmpty()
                     ? Futures.completedVoid()
                     : change.convertToReplicas(targets, layout, intactIndexes::contains);
@@ -81,35 +93,72 @@ final class ShardRepairer {
     if (!health.isHealthy() && hasEnoughSources(health)) {
       int domainCount = countUsableDomains();
       boolean needsOtherLayout = domainCount < health.code().getShardCount();
-      if (needsOtherLayout) {
-        // Servers that are only unreachable may return, so their absence must not fill the disks.
-        boolean hasClusterShrunk = directory.countMemberDomains() < health.code().getShardCount();
-        Optional<ErasureCode> code = ErasureCode.selectFittingCode(domainCount);
-        Optional<List<RemoteServer>> shardTargets =
-            code.flatMap(it -> layoutTargets.chooseShardTargets(it, hasClusterShrunk));
-        if (shardTargets.isPresent()) {
-          return Optional.of(
-              change -> change.changeCode(code.orElseThrow(), shardTargets.get(), isIntact));
-        }
-        List<ServerStatus> replicaTargets =
-            layoutTargets.chooseReplicaTargets(LayoutTargets.REPLICA_MARGIN);
-        if (hasClusterShrunk && replicaTargets.size() == FileRecords.REPLICA_COUNT) {
-          return Optional.of(
-              change -> change.convertToReplicas(replicaTargets, file.getShards(), isIntact));
-        }
-      }
       Map<Integer, RemoteServer> targetsByIndex = chooseShardTargets(health);
       if (needsOtherLayout && health.countEquivalentCopies() > 1) {
         // A shard that is only temporary must not take the space for the new layouts.
         targetsByIndex.values().removeIf(it -> !layoutTargets.hasSpaceForShard(it, health.code()));
       }
+      long fileId = layoutTargets.fileId();
+      boolean prefersMoves =
+          !targetsByIndex.isEmpty()
+              && failureCountsByFileId.getOrDefault(fileId, 0) >= MAX_LAYOUT_FAILURE_COUNT;
+      if (needsOtherLayout && !prefersMoves) {
+        var plan = planLayoutChange(file, health.code(), domainCount, layoutTargets, isIntact);
+        if (plan.isPresent()) {
+          return Optional.of(change -> countFailure(fileId, plan.get().apply(change)));
+        }
+      }
       if (!targetsByIndex.isEmpty()) {
-        return Optional.of(change -> change.moveShards(targetsByIndex, isIntact));
+        return Optional.of(
+            change -> {
+              failureCountsByFileId.remove(fileId);
+              return change.moveShards(targetsByIndex, isIntact);
+            });
       }
     }
     return ShardLayouts.hasPendingTargets(file)
         ? Optional.of(ShardMover.Change::unlistPendingTargets)
         : Optional.empty();
+  }
+
+  /**
+   * Servers that are only unreachable may return, so the space that a file may take in their
+   * absence depends on the further losses that it survives with a shard in each usable domain.
+   */
+  private Optional<Function<ShardMover.Change, CompletableFuture<Void>>> planLayoutChange(
+      FileRecord file,
+      ErasureCode oldCode,
+      int domainCount,
+      LayoutTargets layoutTargets,
+      IntPredicate isIntact) {
+    boolean hasClusterShrunk = directory.countMemberDomains() < oldCode.getShardCount();
+    int survivableLossCount = domainCount - oldCode.getDataShardCount();
+    boolean mayFillDisks = hasClusterShrunk || survivableLossCount <= 0;
+    Optional<ErasureCode> code = ErasureCode.selectFittingCode(domainCount);
+    Optional<List<RemoteServer>> shardTargets =
+        code.flatMap(it -> layoutTargets.chooseShardTargets(it, mayFillDisks));
+    if (shardTargets.isPresent()) {
+      return Optional.of(
+          change -> change.changeCode(code.orElseThrow(), shardTargets.get(), isIntact));
+    }
+    boolean mayUseReplicas = hasClusterShrunk || (code.isEmpty() && survivableLossCount <= 1);
+    List<ServerStatus> replicaTargets =
+        layoutTargets.chooseReplicaTargets(LayoutTargets.REPLICA_MARGIN, mayFillDisks);
+    return mayUseReplicas && replicaTargets.size() == FileRecords.REPLICA_COUNT
+        ? Optional.of(
+            change -> change.convertToReplicas(replicaTargets, file.getShards(), isIntact))
+        : Optional.empty();
+  }
+
+  private CompletableFuture<Void> countFailure(long fileId, CompletableFuture<Void> layoutChange) {
+    return layoutChange.whenComplete(
+        (_, failure) -> {
+          if (failure == null) {
+            failureCountsByFileId.remove(fileId);
+          } else {
+            failureCountsByFileId.merge(fileId, 1, Integer::sum);
+          }
+        });
   }
 
   /** Damaged shards and failed disks count, because their readable pages may suffice. */

@@ -17,6 +17,7 @@ import io.regionstore.fileservice.disk.DiskScheduler.Priority;
 import io.regionstore.fileservice.disk.Extent;
 import io.regionstore.fileservice.disk.Page;
 import io.regionstore.fileservice.disk.SpaceClass;
+import io.regionstore.fileservice.erasure.ShardIds;
 import io.regionstore.fileservice.wire.BuildRequest;
 import io.regionstore.fileservice.wire.BuildResponse;
 import io.regionstore.fileservice.wire.CatalogVersionRequest;
@@ -42,6 +43,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,6 +112,7 @@ final class ReplicaService {
     serve(FileMethods.PROBE, request -> completedFuture(createStatus()));
     serve(FileMethods.FENCE, this::fenceReplica);
     serve(FileMethods.LIST_REPLICAS, this::listReplicas);
+    serve(FileMethods.FIND_REPLICAS, this::findReplicas);
     serve(FileMethods.READ_SMALL, request -> read(Priority.SMALL_READ, request));
     serve(FileMethods.READ_BULK, request -> read(Priority.BULK_READ, request));
     serve(FileMethods.READ_FOR_REPLAY, request -> read(Priority.REPLAY_READ, request));
@@ -271,6 +274,16 @@ final class ReplicaService {
             .map(replica -> inventoryLoads.submit(() -> loadSummary(replica)))
             .toList();
     return Futures.collectAll(summaries)
+        .thenApply(replicas -> InventoryResponse.newBuilder().addAllReplicas(replicas).build());
+  }
+
+  private CompletableFuture<InventoryResponse> findReplicas(FileRequest request) {
+    checkDisk();
+    return Futures.collectAll(
+            ShardIds.listReplicaIds(request.getFileId()).stream()
+                .flatMap(id -> Stream.ofNullable(store.findReplica(id)))
+                .map(ReplicaService::loadSummary)
+                .toList())
         .thenApply(replicas -> InventoryResponse.newBuilder().addAllReplicas(replicas).build());
   }
 

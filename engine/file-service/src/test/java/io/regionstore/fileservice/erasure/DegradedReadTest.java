@@ -6,14 +6,16 @@ import io.regionstore.fileservice.FileHealthReport;
 import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.SimulatedFileCluster;
 import io.regionstore.fileservice.SimulatedFileCluster.Node;
+import io.regionstore.fileservice.wire.InventoryResponse;
+import io.regionstore.fileservice.wire.ReplicaSummary;
 import io.regionstore.runtime.Futures;
 import io.regionstore.simulation.NetworkRule;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -132,11 +134,88 @@ class DegradedReadTest {
 
   /** The client has not reloaded the record since the conversion. */
   @Test
-  @Tag("expected-failure")
   void readsWithoutCoordinatorsAfterMissedConversion() {
     fixture.simulation.getCoordination().setAvailable(false);
 
-    assertThat(cluster.awaitFailure(fixture.client.files().read(fileId, 0, 1))).isNotNull();
+    fixture.assertContents();
+    assertThat(countCalls(SHARD_LENGTH + 5, 16_000)).isOne();
+  }
+
+  @Test
+  void readsWithoutCoordinatorsAfterMissedChangeOfCode() {
+    fixture.assertContents();
+    for (Node node : List.of(fixture.getHolder(fileId, 0), fixture.getHolder(fileId, 1))) {
+      node.process.kill();
+      cluster.await(fixture.client.files().declareServerLost(node.name));
+    }
+    fixture.convertFiles();
+    fixture.simulation.getCoordination().setAvailable(false);
+
+    fixture.assertContents();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void readsWithoutCoordinatorsAndWithoutRecords(int deadCount) {
+    long replicatedFileId = fixture.writeFile(100_001);
+    List<Node> replicaNodes = cluster.getReplicaNodes(fixture.client, replicatedFileId);
+    IntStream.range(0, 9)
+        .mapToObj(index -> fixture.getHolder(fileId, index))
+        .filter(node -> !node.equals(replicaNodes.getLast()))
+        .limit(deadCount)
+        .forEach(node -> node.process.kill());
+    fixture.contentsByFileId.keySet().forEach(fixture.client.files().getCache()::removeFile);
+    fixture.simulation.getCoordination().setAvailable(false);
+
+    fixture.assertContents();
+
+    assertThat(fixture.client.files().exportSealedRecord(fileId)).isEmpty();
+    assertThat(cluster.awaitFailure(fixture.client.files().read(replicatedFileId, 100_000, 2)))
+        .isNotNull();
+  }
+
+  @Test
+  void returnsToCatalogAfterOutage() {
+    fixture.client.files().getCache().removeFile(fileId);
+    fixture.simulation.getCoordination().setAvailable(false);
+    fixture.assertContents();
+    fixture.simulation.getCoordination().setAvailable(true);
+    cluster.runForSeconds(6);
+
+    fixture.assertContents();
+    cluster.runForSeconds(1);
+
+    assertThat(cluster.awaitFailure(fixture.client.files().read(fileId, 6 * SHARD_LENGTH - 3, 1)))
+        .hasMessageContaining("lie outside");
+  }
+
+  /** A wrong shard length would map offsets to other bytes of the file. */
+  @Test
+  void derivesNoShardLengthFromTruncatedShard() {
+    Node holder = fixture.getHolder(fileId, 0);
+    var truncatedShard =
+        ReplicaSummary.newBuilder().setFileId(fixture.getShardId(fileId, 0)).setLength(4000);
+    InventoryResponse response = InventoryResponse.newBuilder().addReplicas(truncatedShard).build();
+    for (Node node : cluster.nodes) {
+      node.process
+          .getContext()
+          .transport()
+          .serve(
+              FileMethods.FIND_REPLICAS,
+              _ ->
+                  CompletableFuture.completedFuture(
+                      node.equals(holder) ? response : InventoryResponse.getDefaultInstance()));
+    }
+    fixture.client.files().getCache().removeFile(fileId);
+    fixture.simulation.getCoordination().setAvailable(false);
+    NetworkRule reads =
+        fixture
+            .simulation
+            .getNetwork()
+            .delayMessages(NetworkRule.matchRequests(FileMethods.READ_SMALL), Duration.ZERO);
+
+    assertThat(cluster.awaitFailure(fixture.client.files().read(fileId, 4000, 1))).isNotNull();
+    assertThat(reads.getMatchCount()).isZero();
   }
 
   /** Verifies a range, and returns the number of calls that its read took. */

@@ -7,6 +7,8 @@ import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.SimulatedFileCluster.Node;
 import io.regionstore.fileservice.catalog.ShardLayouts;
 import io.regionstore.fileservice.wire.ServerStatus;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
 import io.regionstore.simulation.NetworkRule;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -100,7 +103,7 @@ class ShrunkClusterTest {
     for (int seconds = 0; seconds < 200; seconds++) {
       fixture.cluster.runForSeconds(1);
       assertThat(remainingNodes)
-          .allMatch(node -> node.disk.getFreeBytes() >= node.disk.getUsedBytes() / 4);
+          .allMatch(node -> node.disk.getFreeBytes() >= node.disk.getUsedBytes() / 3);
     }
     removeServers(deadNodes, "declared");
     fixture.waitUntil(this::isHealthy);
@@ -121,6 +124,91 @@ class ShrunkClusterTest {
     removeServers(deadNodes, "declared");
     fixture.waitUntil(() -> !fixture.getRecord(fileId).hasShards());
     fixture.assertContents();
+  }
+
+  /** Three dead servers leave five shards of each file, and four leave four. */
+  @ParameterizedTest
+  @CsvSource({"3, 20", "4, 25"})
+  void restoresRedundancyOfEndangeredFilesWithoutDeclaration(int deadCount, int usedPercent) {
+    List<Node> remainingNodes = killServersAmongEight(deadCount, usedPercent);
+
+    for (int seconds = 0; !isHealthy(); seconds++) {
+      assertThat(seconds).isLessThan(900);
+      assertThat(remainingNodes).allMatch(node -> node.disk.getFreeBytes() >= RESERVED_BYTES);
+      fixture.cluster.runForSeconds(1);
+    }
+
+    remainingNodes.subList(0, 2).forEach(node -> node.process.kill());
+    fixture.assertContents();
+  }
+
+  @Test
+  void keepsQuarterFreeForFilesThatSurviveOneMoreLoss() {
+    List<Node> remainingNodes = killServersAmongEight(3, 45);
+
+    for (int seconds = 0; seconds < 200; seconds++) {
+      fixture.cluster.runForSeconds(1);
+      assertThat(remainingNodes)
+          .allMatch(node -> node.disk.getFreeBytes() >= node.disk.getUsedBytes() / 3);
+    }
+
+    assertThat(fixture.checkHealth().underReplicatedFileCount()).isBetween(1, 39);
+    remainingNodes.getFirst().process.kill();
+    fixture.assertContents();
+  }
+
+  /** After a declaration, the same disks suffice for all files. */
+  @Test
+  @Tag("expected-failure")
+  void repairsAllFilesOnFullerDisksWithoutDeclaration() {
+    IntStream.range(0, 40).forEach(_ -> fixture.writeFile(FILE_LENGTH));
+    fixture.convertFiles();
+    fixture.cluster.nodes.forEach(
+        node -> node.disk.setCapacityBytes(node.disk.getUsedBytes() * 100 / 55));
+    List<Node> deadNodes = fixture.cluster.nodes.subList(0, 2);
+    removeServers(deadNodes, "dead");
+
+    fixture.startMaster();
+    fixture.cluster.runForSeconds(300);
+
+    assertThat(isHealthy()).isFalse();
+    removeServers(deadNodes, "declared");
+    fixture.waitUntil(this::isHealthy);
+  }
+
+  @Test
+  void rebuildsShardWhileChangeOfCodeKeepsFailing() {
+    long fileId = fixture.writeConvertedFile(FILE_LENGTH);
+    List<Node> holders = listHolders(fileId, 9);
+    removeServers(holders.subList(0, 3), "declared");
+    holders
+        .getLast()
+        .process
+        .getContext()
+        .transport()
+        .serve(FileMethods.BUILD, _ -> Futures.fail(ErrorCode.UNAVAILABLE, "injected failure"));
+
+    fixture.startMaster();
+    fixture.cluster.runForSeconds(120);
+
+    assertThat(fixture.getRecord(fileId).getShards().getDataShardCount()).isEqualTo(6);
+    holders.get(3).process.kill();
+    fixture.assertContents();
+  }
+
+  /** Kills one server, and after its repair the others. Returns the remaining servers. */
+  private List<Node> killServersAmongEight(int deadCount, int usedPercent) {
+    fixture = createFixture(1, 8);
+    IntStream.range(0, 40).forEach(_ -> fixture.writeFile(FILE_LENGTH));
+    fixture.convertFiles();
+    List<Node> nodes = fixture.cluster.nodes;
+    long meanUsedBytes = nodes.stream().mapToLong(it -> it.disk.getUsedBytes()).sum() / 8;
+    nodes.forEach(node -> node.disk.setCapacityBytes(meanUsedBytes * 100 / usedPercent));
+    removeServers(nodes.subList(0, 1), "dead");
+    fixture.startMaster();
+    fixture.waitUntil(this::isHealthy);
+    removeServers(nodes.subList(1, deadCount), "dead");
+    return nodes.subList(deadCount, 8);
   }
 
   /** With two such servers among eight, the file needs replicas. */
@@ -238,9 +326,13 @@ class ShrunkClusterTest {
   }
 
   private static ShardFixture createFixture(long seed) {
+    return createFixture(seed, 10);
+  }
+
+  private static ShardFixture createFixture(long seed, int serverCount) {
     return new ShardFixture(
         seed,
-        10,
+        serverCount,
         Map.of(
             FileServiceSettings.RESERVED_SPACE.key(),
             RESERVED_BYTES + "B",
