@@ -69,6 +69,10 @@ public final class FileMethods {
   public static final RpcMethod<FileRequest, NoContent> DELETE =
       defineMethod(353, "DeleteReplica", TrafficClass.CONTROL, FileRequest.parser());
 
+  /** Reports that a replica fails the checksums in its content. Release 0.4.0 lacks it. */
+  public static final RpcMethod<FileRequest, NoContent> MARK_DAMAGED =
+      defineMethod(385, "MarkReplicaDamaged", TrafficClass.CONTROL, FileRequest.parser());
+
   /** Deletes the replica if the catalog, which the server reads itself, does not list it. */
   public static final RpcMethod<FileRequest, NoContent> DELETE_IF_UNLISTED =
       defineMethod(354, "DeleteUnlistedReplica", TrafficClass.BULK, FileRequest.parser());
@@ -138,6 +142,7 @@ public final class FileMethods {
                 BUILD,
                 DELETE,
                 DELETE_IF_UNLISTED,
+                MARK_DAMAGED,
                 LIST_REPLICAS,
                 STORE_CATALOG_VERSION));
     for (WriterMethods writer : List.of(LOG_SEGMENT_WRITER, STORE_FILE_WRITER)) {

@@ -38,6 +38,7 @@ final class FileConverter {
   private final ServerDirectory directory;
   private final ReferenceSource references;
   private final ShardMover mover;
+  private final ReplicaVerifier verifier;
   private final ConversionPolicy policy;
   private ShardGroups groups = new ShardGroups(Map.of(), 0);
 
@@ -50,11 +51,13 @@ final class FileConverter {
     this.directory = directory;
     this.references = references;
     this.mover = mover;
+    this.verifier = new ReplicaVerifier(directory, references);
     this.policy = new ConversionPolicy(context);
   }
 
   /** The code follows the cluster's members, so a server that is down does not narrow it. */
   CompletableFuture<List<Task>> createTasks(ReplicaInventory inventory) {
+    verifier.removeResolvedFiles(inventory);
     ErasureCode code = ErasureCode.selectCode(directory.countMemberDomains()).orElse(null);
     if (code == null) {
       return completedFuture(List.of());
@@ -83,6 +86,10 @@ final class FileConverter {
                             .toList()));
   }
 
+  List<String> listWarnings() {
+    return verifier.listWarnings();
+  }
+
   private CompletableFuture<ShardGroups> updateGroups(ErasureCode code) {
     Map<String, String> domainsByName = directory.getMemberDomainsByName();
     return groups.getDomainsByName().equals(domainsByName)
@@ -104,7 +111,16 @@ final class FileConverter {
               var targets = new ArrayList<>(group);
               Collections.rotate(targets, Math.floorMod(fileId, targets.size()));
               return mover.changeFile(
-                  fileId, file, change -> change.convertToShards(code, targets));
+                  fileId,
+                  file,
+                  change ->
+                      change
+                          .convertToShards(code, targets)
+                          .exceptionallyCompose(
+                              failure ->
+                                  change.hasParityMismatch()
+                                      ? verifier.verifyReplicas(fileId, file)
+                                      : CompletableFuture.failedFuture(failure)));
             })
         .orElseGet(Futures::completedVoid);
   }

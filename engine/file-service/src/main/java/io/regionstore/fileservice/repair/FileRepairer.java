@@ -141,8 +141,13 @@ public final class FileRepairer {
             });
   }
 
-  /** Describes, for {@code check}, the files that repair has left under-replicated for long. */
+  /** Describes, for {@code check}, the files that repair or conversion has not finished. */
   public List<String> listWarnings() {
+    return Stream.concat(listOverdueWarnings().stream(), converter.listWarnings().stream())
+        .toList();
+  }
+
+  private List<String> listOverdueWarnings() {
     return overdueFileCount == 0
         ? List.of()
         : List.of(

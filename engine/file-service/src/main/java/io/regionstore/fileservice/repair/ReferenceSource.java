@@ -1,5 +1,6 @@
 package io.regionstore.fileservice.repair;
 
+import io.regionstore.fileservice.erasure.RangeSource;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -11,5 +12,10 @@ public interface ReferenceSource {
   /** Returns whether a master needs the file to become active. Such a file keeps its replicas. */
   default boolean isMetadataFile(long fileId) {
     return false;
+  }
+
+  /** Returns whether a store file of {@code length} bytes passes the checksums in its content. */
+  default CompletableFuture<Boolean> verifyChecksums(long length, RangeSource content) {
+    return CompletableFuture.completedFuture(true);
   }
 }

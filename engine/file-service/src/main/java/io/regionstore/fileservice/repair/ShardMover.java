@@ -157,6 +157,11 @@ final class ShardMover {
       this.version = stored.version();
     }
 
+    /** Returns whether the change has failed because the new shards contradict each other. */
+    boolean hasParityMismatch() {
+      return hasParityMismatch;
+    }
+
     CompletableFuture<Void> unlistPendingTargets() {
       return replaceRecord(version, file.toBuilder()).thenRun(() -> {});
     }
@@ -198,15 +203,10 @@ final class ShardMover {
       recentCodeChangeCount++;
       return executeConversion(code, layout)
           .whenComplete(
-              (_, _) -> {
-                loop.schedule(SPACE_RELEASE_DELAY, () -> recentCodeChangeCount--);
-                if (hasParityMismatch) {
-                  deleteBuiltShards(code);
-                }
-              });
+              (_, _) -> loop.schedule(SPACE_RELEASE_DELAY, () -> recentCodeChangeCount--));
     }
 
-    /** The unlisted shards of a degraded file otherwise stay, and the next attempt reuses them. */
+    /** Rejected shards would otherwise stay for a while, and the next attempt would reuse them. */
     private void deleteBuiltShards(ErasureCode code) {
       builds.forEach(
           (index, build) -> {
@@ -227,17 +227,23 @@ final class ShardMover {
 
     private CompletableFuture<Void> executeConversion(ErasureCode code, ShardLayout layout) {
       return execute(
-          file.toBuilder().setPendingShards(layout),
-          () -> {
-            if (responses.size() < code.getShardCount() || !verifyParity(code)) {
-              return file.toBuilder();
-            }
-            List<Integer> checksums =
-                responses.values().stream().map(BuildResponse::getChecksum).toList();
-            return file.toBuilder()
-                .clearReplicas()
-                .setShards(layout.toBuilder().addAllChecksums(checksums));
-          });
+              file.toBuilder().setPendingShards(layout),
+              () -> {
+                if (responses.size() < code.getShardCount() || !verifyParity(code)) {
+                  return file.toBuilder();
+                }
+                List<Integer> checksums =
+                    responses.values().stream().map(BuildResponse::getChecksum).toList();
+                return file.toBuilder()
+                    .clearReplicas()
+                    .setShards(layout.toBuilder().addAllChecksums(checksums));
+              })
+          .whenComplete(
+              (_, _) -> {
+                if (hasParityMismatch) {
+                  deleteBuiltShards(code);
+                }
+              });
     }
 
     /** Copies or rebuilds shards on {@code targetsByIndex}, and commits those that succeed. */

@@ -119,6 +119,7 @@ final class ReplicaService {
     serve(FileMethods.READ_FOR_REPAIR, copier::readForRepair);
     serveCommand(FileMethods.COPY, this::copyReplica);
     serve(FileMethods.BUILD, this::buildShard);
+    serveCommand(FileMethods.MARK_DAMAGED, this::markDamaged);
     serveCommand(FileMethods.STORE_CATALOG_VERSION, this::storeCatalogVersion);
     serveCommand(
         FileMethods.DELETE,
@@ -250,6 +251,13 @@ final class ReplicaService {
   private CompletableFuture<BuildResponse> buildShard(BuildRequest request) {
     checkDisk();
     return copier.buildShard(request);
+  }
+
+  /** The replica stays readable until repair has replaced it. */
+  private CompletableFuture<Void> markDamaged(FileRequest request) {
+    Replica replica = store.getReplica(request.getFileId());
+    var damage = new StoreException(ErrorCode.CORRUPTED, "its content fails its block checksums");
+    return replica.loadExtent(Priority.BULK_READ).thenRun(() -> replica.checkForDamage(damage));
   }
 
   private CompletableFuture<Void> copyReplica(CopyRequest request) {

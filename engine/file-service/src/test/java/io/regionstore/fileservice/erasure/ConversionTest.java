@@ -12,12 +12,14 @@ import io.regionstore.fileservice.SimulatedFileCluster.Client;
 import io.regionstore.fileservice.SimulatedFileCluster.Node;
 import io.regionstore.fileservice.catalog.ShardLayouts;
 import io.regionstore.fileservice.disk.Page;
+import io.regionstore.fileservice.repair.FileRepairer;
 import io.regionstore.fileservice.repair.ReferenceSource;
 import io.regionstore.fileservice.wire.FileRequest;
 import io.regionstore.runtime.Feature;
 import io.regionstore.simulation.NetworkRule;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -201,19 +203,77 @@ class ConversionTest {
   }
 
   /** A majority proves nothing, because repair may have copied the wrong replica. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 2", "2, 3", "0, 2", "1, 3"})
+  void reportsAndReplacesReplicaThatDiffersUnderValidPageChecksums(int fromIndex, int toIndex)
+      throws IOException {
+    long fileId = fixture.writeFile(FILE_LENGTH);
+    for (Node holder :
+        fixture.cluster.getReplicaNodes(fixture.client, fileId).subList(fromIndex, toIndex)) {
+      ShardFixture.invertFirstByte(holder, fileId);
+    }
+
+    FileRepairer repairer = startVerifyingRepairer(fixture.contentsByFileId.get(fileId));
+
+    fixture.waitUntil(() -> !repairer.listWarnings().isEmpty());
+    fixture.waitUntilConverted();
+    fixture.assertContents();
+    assertThat(repairer.listWarnings()).isEmpty();
+  }
+
+  @Test
+  void marksNoReplicaAsDamagedUnlessAnotherPassesItsChecksums() throws IOException {
+    long fileId = fixture.writeFile(FILE_LENGTH);
+    ShardFixture.invertFirstByte(
+        fixture.cluster.getReplicaNodes(fixture.client, fileId).getFirst(), fileId);
+
+    FileRepairer repairer = startVerifyingRepairer(new byte[FILE_LENGTH]);
+
+    for (int seconds = 0; seconds < 30; seconds++) {
+      fixture.cluster.runForSeconds(1);
+      assertThat(fixture.checkHealth().underReplicatedFileCount()).isZero();
+    }
+    assertThat(repairer.listWarnings()).singleElement().asString().contains(Long.toString(fileId));
+  }
+
+  /** Only a conversion compares the replicas. */
   @Test
   @Tag("expected-failure")
-  void reportsAndReplacesReplicaThatDiffersUnderValidPageChecksums() throws IOException {
-    long fileId = fixture.writeFile(FILE_LENGTH);
-    Node holder = fixture.cluster.getReplicaNodes(fixture.client, fileId).getFirst();
-    String replicaName = holder.findReplicaName(fileId).orElseThrow();
+  void replacesDifferingReplicaOfFileThatIsNotConverted() throws IOException {
+    var smallFixture = new ShardFixture(1, 4);
+    long fileId = smallFixture.writeFile(FILE_LENGTH);
+    byte[] content = smallFixture.contentsByFileId.get(fileId);
+    Node holder = smallFixture.cluster.getReplicaNodes(smallFixture.client, fileId).getFirst();
     ShardFixture.invertFirstByte(holder, fileId);
 
-    fixture.startMaster();
-    fixture.cluster.runForSeconds(120);
+    smallFixture.startMaster(createVerifyingSource(content), Feature.SUPPORTED_LEVEL);
+    smallFixture.cluster.runForSeconds(120);
 
-    assertThat(holder.findReplicaName(fileId)).contains(replicaName);
-    assertThat(fixture.checkHealth().underReplicatedFileCount()).isZero();
+    assertThat(smallFixture.cluster.await(smallFixture.client.files().read(fileId, 0, 1)))
+        .containsExactly((byte) ~content[0]);
+  }
+
+  private FileRepairer startVerifyingRepairer(byte[] expectedContent) {
+    return ShardFixture.startRepairer(
+        fixture.cluster.startClient(),
+        createVerifyingSource(expectedContent),
+        Feature.SUPPORTED_LEVEL);
+  }
+
+  private static ReferenceSource createVerifyingSource(byte[] expectedContent) {
+    return new ReferenceSource() {
+      @Override
+      public CompletableFuture<Set<Long>> selectUnreferenced(Set<Long> fileIds) {
+        return completedFuture(fileIds);
+      }
+
+      @Override
+      public CompletableFuture<Boolean> verifyChecksums(long length, RangeSource content) {
+        return content
+            .readRange(0, (int) length)
+            .thenApply(it -> Arrays.equals(it, expectedContent));
+      }
+    };
   }
 
   @Test

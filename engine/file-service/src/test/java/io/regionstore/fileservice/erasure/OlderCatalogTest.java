@@ -3,10 +3,12 @@ package io.regionstore.fileservice.erasure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.coordination.CoordinationStore.VersionedRecord;
+import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.SimulatedFileCluster.Client;
 import io.regionstore.fileservice.SimulatedFileCluster.Node;
 import io.regionstore.runtime.Feature;
+import io.regionstore.simulation.NetworkRule;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +72,10 @@ class OlderCatalogTest {
     long fileId = fixture.writeFile(FILE_LENGTH);
     List<Node> replicaNodes = fixture.cluster.getReplicaNodes(fixture.client, fileId);
     ShardFixture.invertFirstByte(replicaNodes.getFirst(), fileId);
+    fixture
+        .simulation
+        .getNetwork()
+        .dropMessages(NetworkRule.matchRequests(FileMethods.DELETE_IF_UNLISTED));
     Client master = fixture.startMaster();
     fixture.waitUntilPending(fileId);
     fixture.waitUntil(() -> !fixture.getRecord(fileId).hasPendingShards());

@@ -80,12 +80,18 @@ final class ShardFixture {
 
   Client startMaster(ReferenceSource references, int featureLevel) {
     Client master = cluster.startClient();
-    new FileRepairer(
+    startRepairer(master, references, featureLevel);
+    return master;
+  }
+
+  static FileRepairer startRepairer(Client master, ReferenceSource references, int featureLevel) {
+    var repairer =
+        new FileRepairer(
             master.process().getContext().withFeatures(new FeatureGate(featureLevel)),
             master.files(),
-            references)
-        .start();
-    return master;
+            references);
+    repairer.start();
+    return repairer;
   }
 
   FileHealthReport checkHealth() {

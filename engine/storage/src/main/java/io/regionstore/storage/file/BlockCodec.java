@@ -230,11 +230,18 @@ public final class BlockCodec {
   }
 
   private static int computeChecksum(byte[] array, int offset, int length, long fileOffset) {
+    return (int) startChecksum(array, offset, length, fileOffset).getValue();
+  }
+
+  /**
+   * Returns the checksum of the first {@code length} bytes of a block, which the caller extends.
+   */
+  static CRC32C startChecksum(byte[] array, int offset, int length, long fileOffset) {
     byte[] offsetBytes = new byte[Long.BYTES];
     Bytes.setLong(offsetBytes, 0, fileOffset);
     var checksum = new CRC32C();
     checksum.update(offsetBytes);
     checksum.update(array, offset + KIND_OFFSET, length - KIND_OFFSET);
-    return (int) checksum.getValue();
+    return checksum;
   }
 }

@@ -105,6 +105,18 @@ public record FileSummary(
         .array();
   }
 
+  /** Returns whether {@code footer} can follow a summary block of {@code summaryLength} bytes. */
+  static boolean isValidFooter(byte[] footer, long summaryLength) {
+    ByteBuffer fields = ByteBuffer.wrap(footer);
+    return fields.getInt() == summaryLength
+        && isKnownVersion(fields.getInt())
+        && fields.getLong() == MAGIC;
+  }
+
+  private static boolean isKnownVersion(int version) {
+    return version >= MIN_FORMAT_VERSION && version <= FORMAT_VERSION;
+  }
+
   /** Returns the summary's handle from the last bytes of a file, or throws {@code CORRUPTED}. */
   public static BlockHandle decodeFooter(byte[] tail, FileReference file) {
     if (tail.length < FOOTER_BYTES || Bytes.getLong(tail, tail.length - Long.BYTES) != MAGIC) {
@@ -112,7 +124,7 @@ public record FileSummary(
     }
     int length = Bytes.getInt(tail, tail.length - FOOTER_BYTES);
     int version = Bytes.getInt(tail, tail.length - FOOTER_BYTES + Integer.BYTES);
-    if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
+    if (!isKnownVersion(version)) {
       throw BlockCodec.createCorruptionException(
           file.getFileId(),
           "its format version is %d, expected %d to %d"

@@ -1,0 +1,93 @@
+package io.regionstore.storage.file;
+
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/**
+ * Verifies every block checksum and footer of a physical file, whose bytes it receives in order. It
+ * decodes no block, and its memory is constant.
+ */
+public final class ChecksumScanner {
+  private final ByteBuffer header = ByteBuffer.allocate(BlockCodec.HEADER_BYTES);
+  private final ByteBuffer footer = ByteBuffer.allocate(FileSummary.FOOTER_BYTES);
+
+  private enum State {
+    HEADER,
+    PAYLOAD,
+    FOOTER,
+    /** A footer has ended. Another store file may follow. */
+    COMPLETE,
+    CORRUPTED
+  }
+
+  private State state = State.COMPLETE;
+  private CRC32C checksum = new CRC32C();
+  private long blockOffset;
+  private long remainingPayloadBytes;
+
+  public void addBytes(byte[] bytes) {
+    ByteBuffer input = ByteBuffer.wrap(bytes);
+    while (input.hasRemaining() && state != State.CORRUPTED) {
+      state =
+          switch (state) {
+            case COMPLETE, HEADER -> fillBuffer(header, input) ? startBlock() : State.HEADER;
+            case PAYLOAD -> addPayload(input);
+            case FOOTER -> fillBuffer(footer, input) ? finishFooter() : State.FOOTER;
+            case CORRUPTED -> State.CORRUPTED;
+          };
+    }
+  }
+
+  /** Returns whether the bytes so far are whole store files without a defect. */
+  public boolean isValid() {
+    return state == State.COMPLETE;
+  }
+
+  /** Returns whether {@code target} is full. It then keeps its bytes until the next call. */
+  private static boolean fillBuffer(ByteBuffer target, ByteBuffer input) {
+    if (!target.hasRemaining()) {
+      target.clear();
+    }
+    target.put(takeBytes(input, target.remaining()));
+    return !target.hasRemaining();
+  }
+
+  private static ByteBuffer takeBytes(ByteBuffer input, long maxLength) {
+    ByteBuffer bytes = input.slice(input.position(), (int) Math.min(input.remaining(), maxLength));
+    input.position(input.position() + bytes.remaining());
+    return bytes;
+  }
+
+  private long getBlockLength() {
+    return BlockCodec.getBlockLength(header.array(), 0);
+  }
+
+  private State startBlock() {
+    checksum = BlockCodec.startChecksum(header.array(), 0, BlockCodec.HEADER_BYTES, blockOffset);
+    remainingPayloadBytes = getBlockLength() - BlockCodec.HEADER_BYTES;
+    return State.PAYLOAD;
+  }
+
+  private State addPayload(ByteBuffer input) {
+    ByteBuffer payload = takeBytes(input, remainingPayloadBytes);
+    remainingPayloadBytes -= payload.remaining();
+    checksum.update(payload);
+    if (remainingPayloadBytes > 0) {
+      return State.PAYLOAD;
+    }
+    if ((int) checksum.getValue() != header.getInt(0)) {
+      return State.CORRUPTED;
+    }
+    blockOffset += getBlockLength();
+    return BlockCodec.getKind(header.array(), 0) == BlockCodec.SUMMARY_KIND
+        ? State.FOOTER
+        : State.HEADER;
+  }
+
+  private State finishFooter() {
+    blockOffset += FileSummary.FOOTER_BYTES;
+    return FileSummary.isValidFooter(footer.array(), getBlockLength())
+        ? State.COMPLETE
+        : State.CORRUPTED;
+  }
+}
