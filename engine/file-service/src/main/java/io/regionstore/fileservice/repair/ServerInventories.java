@@ -1,6 +1,7 @@
 package io.regionstore.fileservice.repair;
 
 import io.regionstore.fileservice.catalog.FileRecords;
+import io.regionstore.fileservice.catalog.ShardLayouts;
 import io.regionstore.fileservice.client.RemoteServer;
 import io.regionstore.fileservice.placement.RebalancePlanner;
 import io.regionstore.fileservice.wire.FileRecord;
@@ -142,7 +143,9 @@ final class ServerInventories {
       return findHolders(fileId, file).size() < Math.max(1, findInventories(file).count());
     }
     ShardHealth health = assessShards(fileId, file);
-    return health.countEquivalentCopies() == 0
+    // No inventory shows whether the pending targets have been committed since.
+    return ShardLayouts.hasPendingTargets(file)
+        || health.countEquivalentCopies() == 0
         || health.listServersWithoutIntactShard().stream().anyMatch(inventories::containsKey);
   }
 

@@ -67,6 +67,20 @@ class ShrunkClusterTest {
   }
 
   @Test
+  void reportsRebuiltFileAsHealthyAlthoughCachedRecordHasPendingShard() {
+    long fileId = fixture.writeConvertedFile(FILE_LENGTH);
+    removeServers(listHolders(fileId, 1), "declared");
+    fixture.startMaster();
+    fixture.waitUntilPending(fileId);
+    var pendingRecord = fixture.getRecord(fileId);
+    fixture.waitUntilConverted();
+
+    fixture.client.files().getCache().putFile(fileId, pendingRecord);
+
+    assertThat(isHealthy()).isTrue();
+  }
+
+  @Test
   void keepsSpaceFreeIfReplicasDoNotFit() {
     IntStream.range(0, 40).forEach(_ -> fixture.writeFile(FILE_LENGTH));
     fixture.convertFiles();
