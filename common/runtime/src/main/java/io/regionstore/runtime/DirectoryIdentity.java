@@ -1,5 +1,7 @@
 package io.regionstore.runtime;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -17,6 +19,7 @@ public final class DirectoryIdentity {
   private final String markerAttributes;
   private final Object directoryKey;
   private final Path mountPoint;
+  private final Map<String, Object> parentValues;
   private final Map<String, Object> markerValues;
 
   private DirectoryIdentity(Path directory, Path markerPath, String timeAttribute)
@@ -26,6 +29,7 @@ public final class DirectoryIdentity {
     this.markerAttributes = "unix:ino," + timeAttribute;
     this.directoryKey = readFileKey(directory);
     this.mountPoint = findMountPoint(directory);
+    this.parentValues = readParentValues();
     this.markerValues = Files.readAttributes(markerPath, markerAttributes);
   }
 
@@ -60,15 +64,29 @@ public final class DirectoryIdentity {
   }
 
   /**
-   * Returns whether the directory exists without its marker, and below the same mount point as
-   * before. A directory that an unmount has uncovered has another mount point.
+   * Returns whether the marker is absent below the same mount point as before, and not just because
+   * the directory was renamed. A directory that an unmount has uncovered has another mount point.
    */
   private boolean isReplacedByEmptyDirectory() {
     try {
-      return Files.notExists(markerPath) && findMountPoint(directory).equals(mountPoint);
+      Path ancestor = directory.toAbsolutePath();
+      while (Files.notExists(ancestor)) {
+        ancestor = requireNonNull(ancestor.getParent());
+      }
+      return Files.notExists(markerPath)
+          && findMountPoint(ancestor).equals(mountPoint)
+          && (Files.exists(directory) || !readParentValues().equals(parentValues));
     } catch (IOException exception) {
       return false;
     }
+  }
+
+  /** Returns no values if the directory has no parent. */
+  private Map<String, Object> readParentValues() throws IOException {
+    Path parent = directory.toAbsolutePath().getParent();
+    return parent == null || Files.notExists(parent)
+        ? Map.of()
+        : Files.readAttributes(parent, "unix:dev,ino,creationTime");
   }
 
   private static Path findMountPoint(Path directory) throws IOException {
