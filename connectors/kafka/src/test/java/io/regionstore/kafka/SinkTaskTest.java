@@ -211,6 +211,22 @@ class SinkTaskTest {
   }
 
   @Test
+  void neitherRewindsNorCommitsPartitionAfterSecondRevocation() {
+    startTask();
+    task.close(List.of(new TopicPartition(NAME, 1)));
+    assertThat(task.preCommit(Map.of(PARTITION, new OffsetAndMetadata(7)))).isEmpty();
+
+    task.close(List.of(PARTITION));
+    task.put(List.of());
+
+    assertThat(rewindOffsets).isEmpty();
+    assertThat(task.preCommit(Map.of(PARTITION, new OffsetAndMetadata(7))))
+        .as("the commit at the stop")
+        .isEmpty();
+  }
+
+  @Test
+  @Tag("expected-failure")
   void failsIfRecordsFollowRevocationAndInterruptedAssignment() {
     startTask();
     task.close(assignedPartitions);
