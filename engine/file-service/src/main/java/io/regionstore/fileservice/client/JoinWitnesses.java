@@ -33,6 +33,10 @@ public final class JoinWitnesses {
   private final ProcessContext context;
   private final Catalog catalog;
   private final Set<String> witnessNames = new HashSet<>();
+
+  /** These are asked again, because their domains count once their own joins are complete. */
+  private final Set<String> joiningWitnessNames = new HashSet<>();
+
   private final Set<String> witnessDomains = new HashSet<>();
   private final Set<String> awaitedNames = new TreeSet<>();
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
@@ -71,7 +75,7 @@ public final class JoinWitnesses {
   private CompletableFuture<Void> askServers(List<String> registeredNames) {
     var names = new ArrayList<>(registeredNames);
     names.removeIf(name -> name.equals(context.name()) || witnessNames.contains(name));
-    awaitedNames.addAll(names);
+    names.stream().filter(name -> !joiningWitnessNames.contains(name)).forEach(awaitedNames::add);
     Collections.shuffle(names, context.environment().getRandom());
     return AsyncLoops.forEach(
         context.environment().getEventLoop(),
@@ -100,6 +104,9 @@ public final class JoinWitnesses {
     }
     ServerStatus status = server.getStatus().orElseThrow();
     String name = server.getName();
+    if (status.getIsJoining() && joiningWitnessNames.contains(name)) {
+      return Futures.completedVoid();
+    }
     return CatalogEpochCheck.checkRecords(catalog, List.of(status))
         .thenCompose(
             versions ->
@@ -109,9 +116,11 @@ public final class JoinWitnesses {
   }
 
   private void addWitness(ServerStatus status) {
-    witnessNames.add(status.getServerName());
     awaitedNames.remove(status.getServerName());
-    if (!status.getIsJoining()) {
+    if (status.getIsJoining()) {
+      joiningWitnessNames.add(status.getServerName());
+    } else {
+      witnessNames.add(status.getServerName());
       witnessDomains.add(status.getFailureDomain());
     }
     if (witnessDomains.size() >= FileRecords.WRITE_QUORUM) {

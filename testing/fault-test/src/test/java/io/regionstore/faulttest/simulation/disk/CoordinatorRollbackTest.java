@@ -313,6 +313,21 @@ class CoordinatorRollbackTest {
   }
 
   @Test
+  void acceptsWitnessThatHasCompletedItsOwnJoinMeanwhile() {
+    var _ = copyRecordsAndJoinTwoServers(/* listsThemAsLost= */ false, /* stoppedCount= */ 3);
+    List<Node> servers = script.cluster.getNodes(Node.Role.FILE_SERVER);
+    script
+        .simulation
+        .getNetwork()
+        .partition(servers.getLast().getAddress(), servers.getFirst().getAddress());
+
+    servers.getFirst().start();
+    script.simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(servers.getLast().getService().findUnreadyReason()).isEmpty();
+  }
+
+  @Test
   void writesToJoinedServersOnceAbsentOnesAreDeclaredLost() {
     var _ = copyRecordsAndJoinTwoServers(/* listsThemAsLost= */ false, /* stoppedCount= */ 4);
     List<Node> servers = script.cluster.getNodes(Node.Role.FILE_SERVER);
