@@ -19,7 +19,6 @@ These come from reading the code. None was reproduced.
 
 ### Backups and replication
 
-- A queued backup job names its table only by name, so it can back up a later table of that name.
 - After any earlier relaxation of an age limit, `promote` is refused during every copy, also one that only follows an expired stream.
 
 ### Clocks

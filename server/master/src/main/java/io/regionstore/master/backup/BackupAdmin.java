@@ -77,10 +77,19 @@ public final class BackupAdmin {
   }
 
   public CompletableFuture<BeginBackupResponse> beginBackup(BeginBackupRequest request) {
+    return beginBackup(request, /* expectedTableId= */ 0);
+  }
+
+  /**
+   * Takes no snapshot of a table with another id than {@code expectedTableId}, unless that is 0.
+   */
+  CompletableFuture<BeginBackupResponse> beginBackup(
+      BeginBackupRequest request, long expectedTableId) {
     CreateSnapshotRequest creation =
         CreateSnapshotRequest.newBuilder()
             .setRequestId(request.getRequestId())
             .setTableName(request.getTableName())
+            .setTableId(expectedTableId)
             .setSnapshotName("backup-%016x".formatted(request.getRequestId()))
             .build();
     return fileService

@@ -182,6 +182,10 @@ public final class BackupJobManager {
                     .setStartTimeMicros(timeMicrosSupplier.getAsLong()))
             .toBuilder()
             .setDeploymentId(deploymentId)
+            .setTableId(
+                spec.getKind() == BackupJobSpec.Kind.CREATE
+                    ? store.getState().getTable(spec.getTableName()).getSchema().getTableId()
+                    : 0)
             .build();
     edit.putRow(MetadataRows.of(job));
     return job;

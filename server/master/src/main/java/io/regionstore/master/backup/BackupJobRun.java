@@ -358,7 +358,7 @@ public final class BackupJobRun implements JobState {
     @Override
     public CompletableFuture<BeginBackupResponse> beginBackup(BeginBackupRequest request) {
       budget.recordStorageContact();
-      return term.bind(services.backupAdmin.beginBackup(request));
+      return term.bind(services.backupAdmin.beginBackup(request, jobs.getJob(jobId).getTableId()));
     }
 
     @Override

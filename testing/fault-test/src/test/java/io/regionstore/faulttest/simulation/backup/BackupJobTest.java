@@ -152,6 +152,28 @@ class BackupJobTest extends BackupFixture {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void queuedBackupDoesNotCopyLaterTableOfSameName(boolean killsMaster) {
+    for (int index = 0; index < 8; index++) {
+      var _ = admin.createBackup(TABLE, URI.create("s3://backups/other-" + index), SLOW);
+    }
+    script.simulation.runFor(Duration.ofSeconds(2));
+    CompletableFuture<BackupInfo> backup = admin.createBackup(TABLE, LOCATION, DEFAULT);
+    script.simulation.runFor(Duration.ofSeconds(2));
+    script.await(admin.dropTable(TABLE, UndoMode.PURGE));
+    script.await(admin.createTable(ScriptedCluster.defineTable()));
+    assertThat(backup).isNotDone();
+    if (killsMaster) {
+      script.cluster.getActiveMaster().getProcess().kill();
+    }
+
+    script.await(admin.cancelBackupJob(script.await(admin.listBackupJobs()).getFirst().id()));
+
+    assertFailure(backup, ErrorCode.NOT_FOUND, "was dropped and created again");
+    assertThat(uploadBackup().number()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
   @EnumSource(Node.Role.class)
   void restoreResumesItsBackupAfterPowerLoss(Node.Role role) {
     uploadBackup();
