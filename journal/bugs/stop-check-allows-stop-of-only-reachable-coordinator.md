@@ -8,6 +8,6 @@
 
 **Fix.** The heartbeats of every ready master, region server and file server must arrive at a remaining coordinator that responds to the check. It needs no further call.
 
-**Remains.** The tester also showed a firewall between two coordinators that passes only their RPC ports. No fix was tried, for lack of time. Each coordinator would have to connect to its peers' election ports. The expected failure `StopCheckerTest#refusesStopIfOtherCoordinatorsReachOnlyEachOthersRpcPort` shows only the check's verdict, because the simulation runs no ZooKeeper.
+The tester also showed [a firewall that passes only the RPC ports](stop-check-ignores-blocked-quorum-ports.md).
 
 **Test.** `StopCheckerTest#refusesStopOfOnlyCoordinatorThatServersReach`. In one run of the tester's script, the check refused the stop, and without the partition it allowed it.

@@ -3,6 +3,7 @@ package io.regionstore.coordination;
 import com.google.protobuf.Empty;
 import io.regionstore.coordination.CoordinatorMessages.MemberReport;
 import io.regionstore.coordination.CoordinatorMessages.MemberRequest;
+import io.regionstore.coordination.CoordinatorMessages.PortProbeResponse;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.TrafficClass;
@@ -34,12 +35,22 @@ public final class CoordinatorAdmin {
       RpcMethod.ofProtobuf(
           403, "StoreDeclaration", TrafficClass.CONTROL, MemberRequest.parser(), Empty.parser());
 
+  /** Makes a member connect to the ZooKeeper ports of a peer. Release 0.4.0 lacks this method. */
+  public static final RpcMethod<MemberRequest, PortProbeResponse> PROBE_PEER_PORTS =
+      RpcMethod.ofProtobuf(
+          404,
+          "ProbePeerPorts",
+          TrafficClass.CONTROL,
+          MemberRequest.parser(),
+          PortProbeResponse.parser());
+
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
 
   /** The timeout of a call between members, one of which precedes a validation's response. */
   public static final Duration PEER_CALL_TIMEOUT = Duration.ofSeconds(3);
 
-  private static final Duration REQUEST_TIMEOUT = PEER_CALL_TIMEOUT.plus(REPORT_TIMEOUT);
+  /** The timeout of a request for which a member contacts a peer. */
+  public static final Duration REQUEST_TIMEOUT = PEER_CALL_TIMEOUT.plus(REPORT_TIMEOUT);
 
   /**
    * The state of one coordinator.

@@ -14,10 +14,13 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** A member's side of {@link CoordinatorAdmin}. Confined to the event loop. */
-record AdminHandlers(Ensemble ensemble, DiskEpochFile diskEpochs, PeerExchange peers) {
+record AdminHandlers(
+    Ensemble ensemble, DiskEpochFile diskEpochs, PeerExchange peers, PeerPortProbe portProbe) {
   void serveMethods(Transport transport, Supplier<MemberReport> reportSupplier) {
     transport.serve(
         CoordinatorAdmin.GET_REPORT, _ -> CompletableFuture.completedFuture(reportSupplier.get()));
+    transport.serve(
+        CoordinatorAdmin.PROBE_PEER_PORTS, request -> portProbe.probePorts(getPeerIndex(request)));
     transport.serve(
         CoordinatorAdmin.VALIDATE_DECLARATION,
         request -> validateDeclaration(getPeerIndex(request)));

@@ -127,7 +127,10 @@ final class DiskGuard {
     this.fence = new IncarnationFence(diskEpochs::getRecord);
     this.monitor = monitor;
     this.isPinningEnabled = isPinningEnabled;
-    new AdminHandlers(ensemble, diskEpochs, peers).serveMethods(transport, this::buildReport);
+    var portProbe =
+        new PeerPortProbe(environment.getEventLoop(), ensemble, zooKeeper::findLeaderIndex);
+    new AdminHandlers(ensemble, diskEpochs, peers, portProbe)
+        .serveMethods(transport, this::buildReport);
   }
 
   void start() {

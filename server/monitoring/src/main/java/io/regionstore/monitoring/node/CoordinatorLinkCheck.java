@@ -1,5 +1,7 @@
 package io.regionstore.monitoring.node;
 
+import io.regionstore.coordination.CoordinatorAdmin;
+import io.regionstore.coordination.CoordinatorMessages.MemberRequest;
 import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.NodeHeartbeat;
@@ -55,7 +57,46 @@ final class CoordinatorLinkCheck {
                         + String.join(", ", dependentNames));
               }
               return reasons;
-            });
+            })
+        .thenCompose(
+            reasons ->
+                reasons.isEmpty()
+                    ? listUnreachablePorts(transport, members)
+                    : CompletableFuture.completedFuture(reasons));
+  }
+
+  /** Heartbeats use only the RPC port, but an election and its leader use two others. */
+  private static CompletableFuture<List<String>> listUnreachablePorts(
+      Transport transport, List<NodeIdentity> members) {
+    return Futures.collectAll(
+            members.stream()
+                .flatMap(
+                    source ->
+                        members.stream()
+                            .filter(target -> !target.equals(source))
+                            .map(target -> probePorts(transport, source, target)))
+                .toList())
+        .thenApply(reasons -> reasons.stream().flatMap(List::stream).toList());
+  }
+
+  /** A failed call gives no reason, because a {@code source} of 0.4.0 lacks the method. */
+  private static CompletableFuture<List<String>> probePorts(
+      Transport transport, NodeIdentity source, NodeIdentity target) {
+    return transport
+        .call(
+            CoordinatorSettings.getRpcAddress(Address.parse(source.getAddress())),
+            CoordinatorAdmin.PROBE_PEER_PORTS,
+            MemberRequest.newBuilder().setAddress(target.getAddress()).build(),
+            CoordinatorAdmin.REQUEST_TIMEOUT)
+        .thenApply(
+            response ->
+                response.getUnreachablePortsList().stream()
+                    .map(
+                        port ->
+                            "%s cannot connect to port %d of %s"
+                                .formatted(source.getName(), port, target.getName()))
+                    .toList())
+        .exceptionally(_ -> List.of());
   }
 
   /** The links of a {@code receiver} that does not respond show in the lists of its peers. */

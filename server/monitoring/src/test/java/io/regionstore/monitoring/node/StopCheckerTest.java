@@ -2,17 +2,21 @@ package io.regionstore.monitoring.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.coordination.CoordinatorAdmin;
+import io.regionstore.coordination.CoordinatorMessages.PortProbeResponse;
 import io.regionstore.protocol.CheckNodeStopRequest;
 import io.regionstore.protocol.NodeStopCheck;
 import io.regionstore.protocol.OperatorMethods;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.LivenessProbe;
+import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -131,10 +135,10 @@ class StopCheckerTest extends NodeClusterFixture {
     assertThat(listReasons("coordinator-2")).isEmpty();
   }
 
-  /** The check sends nothing to the ports on which the coordinators elect a leader. */
+  /** In the other tests, the coordinators lack the probe, as those of 0.4.0 do. */
   @Test
-  @Tag("expected-failure")
   void refusesStopIfOtherCoordinatorsReachOnlyEachOthersRpcPort() {
+    COORDINATORS.forEach(this::servePortProbe);
     List<Address> rpcAddresses =
         COORDINATORS.subList(1, 3).stream()
             .map(name -> processesByName.get(name).getAddress())
@@ -149,7 +153,12 @@ class StopCheckerTest extends NodeClusterFixture {
                     && !rpcAddresses.contains(message.destination()));
     runForSeconds(5);
 
-    assertThat(listReasons("coordinator-1")).isEmpty();
+    int port = Simulation.getDefaultAddress("coordinator-2").port() + 1;
+    assertThat(listReasons("coordinator-1"))
+        .containsExactlyInAnyOrder(
+            "coordinator-2 cannot connect to port " + port + " of coordinator-3",
+            "coordinator-3 cannot connect to port " + port + " of coordinator-2");
+    assertThat(listReasons("coordinator-2")).isEmpty();
   }
 
   @Test
@@ -164,6 +173,25 @@ class StopCheckerTest extends NodeClusterFixture {
   void rejectsUnknownName() {
     assertThat(simulation.awaitFailure(checkStop("nobody"), Duration.ofMinutes(1)).getCode())
         .isEqualTo(ErrorCode.NOT_FOUND);
+  }
+
+  /** Probes the peer's quorum port in the simulated network, where no process listens on it. */
+  private void servePortProbe(String coordinatorName) {
+    Transport transport = processesByName.get(coordinatorName).getContext().transport();
+    transport.serve(
+        CoordinatorAdmin.PROBE_PEER_PORTS,
+        request -> {
+          Address peer = Address.parse(request.getAddress());
+          var address = new Address(peer.host(), peer.port() + 1);
+          return LivenessProbe.sendProbe(transport, address, CoordinatorAdmin.PEER_CALL_TIMEOUT)
+              .handle(
+                  (_, failure) ->
+                      StoreException.getCode(failure) == ErrorCode.CONNECTION_REFUSED
+                          ? PortProbeResponse.getDefaultInstance()
+                          : PortProbeResponse.newBuilder()
+                              .addUnreachablePorts(address.port())
+                              .build());
+        });
   }
 
   private List<String> listReasons(String nodeName) {
