@@ -1,6 +1,9 @@
 package io.regionstore.client.internal.write;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
+import io.regionstore.client.InvalidRequestException;
 import io.regionstore.client.OutcomeUnknownException;
 import io.regionstore.client.RegionStoreException;
 import io.regionstore.client.internal.core.CallerScope;
@@ -92,6 +95,14 @@ abstract class RangeWrite {
     }
   }
 
+  /** Operations that start before the first success are not bound to its table. */
+  private void recordAppliedPart(Schema schema) {
+    if (appliedSchema != null && appliedSchema.getTableId() != schema.getTableId()) {
+      failure = new InvalidRequestException("table '" + router.tableName + "' was replaced");
+    }
+    appliedSchema = schema;
+  }
+
   /** Removes the pending keys up to the next cached region boundary. */
   private KeyRange takeNextRange() {
     KeyRange range = pendingRanges.removeFirst();
@@ -159,7 +170,7 @@ abstract class RangeWrite {
       } else if (call.tryRelease(this)) {
         router.finish(this);
         if (successHandler.getAsBoolean()) {
-          appliedSchema = attemptSchema;
+          recordAppliedPart(requireNonNull(attemptSchema));
         }
         if (!resumeKey.isEmpty()) {
           pendingRanges.add(new KeyRange(resumeKey, range.end()));

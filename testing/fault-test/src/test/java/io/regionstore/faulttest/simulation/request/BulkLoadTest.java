@@ -15,6 +15,7 @@ import io.regionstore.client.Retention;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
 import io.regionstore.client.TableChange;
+import io.regionstore.client.UndoMode;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
 import io.regionstore.fileservice.FileMethods;
@@ -330,6 +331,41 @@ class BulkLoadTest {
     load(file);
     assertThat(script.readVersions("b")).containsExactly("loaded");
     assertThat(script.readVersions("n")).containsExactly("loaded");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reportsNoSuccessOfWriteThatIsDividedBetweenTwoTables(boolean isLoad) {
+    dropUpperPart().remove();
+    script.put("b", "old");
+    script.put("n", "old");
+    var method = isLoad ? DataMethods.LOAD : DataMethods.DELETE_RANGE;
+    var upperAddress = script.findOwner("n").getAddress();
+    var requestCount = new AtomicInteger();
+    var replyCount = new AtomicInteger();
+    int checkCount = isLoad ? 1 : 0;
+    NetworkRule upperRequest =
+        network.delayMessages(
+            NetworkRule.matchRequests(method)
+                .and(message -> message.destination().equals(upperAddress))
+                .and(_ -> requestCount.getAndIncrement() == checkCount),
+            Duration.ofMillis(150));
+    network.delayMessages(
+        NetworkRule.matchReplies(method)
+            .and(message -> !message.source().equals(upperAddress))
+            .and(_ -> replyCount.getAndIncrement() == checkCount),
+        Duration.ofMillis(250));
+    CompletableFuture<Void> write =
+        isLoad
+            ? script.table.load(createFile("loaded", "b", "n"))
+            : script.table.deleteRange(new byte[] {'a'}, new byte[] {'z'});
+    script.simulation.runUntil(() -> upperRequest.getMatchCount() > 0, TIMEOUT);
+    script.simulation.runUntil(() -> replyCount.get() > checkCount, TIMEOUT);
+
+    script.await(script.admin.dropTable(ScriptedCluster.TABLE, UndoMode.PURGE));
+    script.await(script.admin.createTable(defineTable()));
+
+    assertThatThrownBy(() -> script.await(write)).hasMessageContainingAll("partly", "was replaced");
   }
 
   @Test

@@ -1,0 +1,17 @@
+# A load or range delete succeeds although it was divided between two tables
+
+An independent model tester suspected it from the code. It was shown only in the simulation. The table is dropped and created again while one region's response and another region's request are in transit. The new table then has only a part of the write, and the call succeeded.
+
+## Cause
+
+`RangeWrite` binds its operations to the table of its first success, but starts several before that.
+
+## Fix
+
+A success in another table than an earlier one fails the call as partly applied, with an unknown outcome. It costs one comparison per region.
+
+The first test delayed the messages by over 300 ms, and passed without the fix: the client had given up those attempts, which binds them to their table.
+
+## Test
+
+`BulkLoadTest#reportsNoSuccessOfWriteThatIsDividedBetweenTwoTables`
