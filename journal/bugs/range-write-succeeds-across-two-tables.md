@@ -10,7 +10,7 @@ An independent model tester suspected it from the code. It was shown only in the
 
 A success in another table than an earlier one fails the call as partly applied, with an unknown outcome. It costs one comparison per region.
 
-The first test delayed the messages by over 300 ms, and passed without the fix: the client had given up those attempts, which binds them to their table.
+Delays of 150 ms and more mostly miss the bug, probably because the client gives up those attempts, which binds them to their table.
 
 ## Test
 

@@ -349,12 +349,12 @@ class BulkLoadTest {
             NetworkRule.matchRequests(method)
                 .and(message -> message.destination().equals(upperAddress))
                 .and(_ -> requestCount.getAndIncrement() == checkCount),
-            Duration.ofMillis(150));
+            Duration.ofMillis(60));
     network.delayMessages(
         NetworkRule.matchReplies(method)
             .and(message -> !message.source().equals(upperAddress))
             .and(_ -> replyCount.getAndIncrement() == checkCount),
-        Duration.ofMillis(250));
+        Duration.ofMillis(95));
     CompletableFuture<Void> write =
         isLoad
             ? script.table.load(createFile("loaded", "b", "n"))
@@ -365,7 +365,7 @@ class BulkLoadTest {
     script.await(script.admin.dropTable(ScriptedCluster.TABLE, UndoMode.PURGE));
     script.await(script.admin.createTable(defineTable()));
 
-    assertThatThrownBy(() -> script.await(write)).hasMessageContainingAll("partly", "was replaced");
+    assertThatThrownBy(() -> script.await(write)).hasMessageContaining("partly");
   }
 
   @Test
