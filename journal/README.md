@@ -149,6 +149,7 @@ Benchmark runs, soaks and independent checks.
 | [combined-history-check](measurements/combined-history-check.md) | Recorded histories with all new features together |
 | [comparison-0.4](measurements/comparison-0.4.md) | Version 0.4 against HBase, Cassandra and the first working version |
 | [cost-of-correctness-fixes](measurements/cost-of-correctness-fixes.md) | What the fixes after 0.2.0 cost the main job |
+| [cost-of-fixes-after-0.4](measurements/cost-of-fixes-after-0.4.md) | What the fixes after 0.4.0 cost the main job |
 | [cost-of-time-and-rights-redesigns](measurements/cost-of-time-and-rights-redesigns.md) | The cost of the redesigns of time, rights and coordinators |
 | [data-tools-test](measurements/data-tools-test.md) | A test of backup jobs and connectors |
 | [failover-check](measurements/failover-check.md) | The check of the failover redesign |
@@ -185,8 +186,10 @@ Benchmark runs, soaks and independent checks.
 One entry per bug: its trigger, its cause and the fix.
 
 - [After a power loss, one absent process stops service until an operator acts](bugs/absent-process-stops-service-after-power-loss.md)
+- [A master without file servers keeps its term for up to 640 s](bugs/activation-without-file-servers-keeps-term.md)
 - [Admitted schemas filled the master's heap, and the cluster did not start again](bugs/admitted-schemas-fill-master-heap.md)
 - [`max-age=6M` is six minutes](bugs/age-limit-in-months-is-minutes.md)
+- [An aggregate of a long series exceeds the message limit](bugs/aggregate-of-long-series-exceeds-message.md)
 - [An aggregate of a wide row got every region server declared dead](bugs/aggregate-of-wide-row-gets-server-declared-dead.md)
 - [An aggregate reader ends without most of its groups](bugs/aggregate-reader-skips-groups-after-timeout.md)
 - [`table alter` printed another command's undo snapshot](bugs/alter-prints-undo-snapshot-of-other-command.md)
@@ -207,6 +210,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [Under a rate limit, `import` and Spark fail, and the Kafka sink resends](bugs/bulk-writers-fail-under-rate-limit.md)
 - [A server dies of SIGILL with the ahead-of-time cache of another CPU](bugs/cache-of-other-cpu-crashes-server.md)
 - [The recording of the ahead-of-time cache failed on busy CPUs](bugs/cache-training-fails-on-busy-cpus.md)
+- [A rebuilt file counted as under-replicated while a cached record listed its shard as pending](bugs/cached-pending-shard-counts-as-under-replicated.md)
 - [The last replica of a chain diverges after a change of a version limit](bugs/chained-replica-diverges-after-rule-change.md)
 - [The last replica of a chain reports missing writes as complete](bugs/chained-replica-ignores-first-hop.md)
 - [With a change stream, the metadata grew with the square of the splits](bugs/change-files-grow-with-square-of-splits.md)
@@ -265,6 +269,8 @@ One entry per bug: its trigger, its cause and the fix.
 - [A restarted coordinator counts an unsynced record as logged, and a power loss removes it](bugs/coordinator-never-syncs-its-previous-log.md)
 - [After one failed fsync, a coordinator lacks records, and all replicas of their files are deleted](bugs/coordinator-rejoins-with-unlogged-transactions.md)
 - [After one corrupt page or bit, a coordinator serves a tree that lacks records](bugs/coordinator-serves-a-diverged-tree.md)
+- [Replicas and restores expire the cells that their source has extended](bugs/copies-lack-lifetime-extensions.md)
+- [A copy of a cluster writes the original's backup](bugs/copy-of-cluster-resumes-backup-job.md)
 - [A copy of a replica's cluster reports to the source as the replica](bugs/copy-of-replica-cluster-reports-to-source.md)
 - [A copy of a cluster waited for the original's processes](bugs/copy-waits-for-processes-of-original.md)
 - [The correction of a clock jump backdates an earlier rule change](bugs/corrected-clock-jump-reverts-earlier-expiry.md)
@@ -287,6 +293,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [Two processes with one name count as one](bugs/duplicate-names-hide-a-process.md)
 - [An earlier `end_time` moved a change token back](bugs/earlier-end-time-moves-change-token-back.md)
 - [Three file servers returned to earlier journal disks together, and left a table unreadable](bugs/earlier-journals-return-unchecked.md)
+- [A file server whose disk returned empty stayed unready](bugs/emptied-disk-needs-manual-restart.md)
 - [`delete-range --end ''` deletes to the end of the table](bugs/empty-bound-deletes-to-end-of-table.md)
 - [One start of the coordinators on empty directories deleted all replicas](bugs/empty-coordinators-delete-replicas.md)
 - [A value that a table and its clone had both erased stayed on disk](bugs/erasure-misses-file-shared-with-clone.md)
@@ -304,6 +311,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [File servers returned from their mount points to old disks unchecked](bugs/file-servers-return-to-old-disks-unchecked.md)
 - [File servers mixed their disks with the mount points beneath them](bugs/file-servers-write-to-the-wrong-mount.md)
 - [`upgrade finalize` ignores outdated processes that are down](bugs/finalization-ignores-processes-that-are-down.md)
+- [A first load reports its own rows as skipped](bugs/first-load-reports-its-rows-as-skipped.md)
 - [The first start after 0.1.0 adopts a minority's clock](bugs/first-start-adopts-minority-clock.md)
 - [A flapping file server got healthy region servers drained and fenced](bugs/flapping-file-server-evicts-healthy-servers.md)
 - [One flipped bit in `acceptedEpoch` keeps a coordinator out of the quorum](bugs/flipped-epoch-bit-keeps-coordinator-out.md)
@@ -325,6 +333,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [Import misread a CSV header with a quoted line break](bugs/import-misreads-header-with-line-break.md)
 - [An import misreported skipped rows and unknown outcomes](bugs/import-reports-skipped-rows-as-imported.md)
 - [`import` stores a record with an unquoted delimiter in the wrong columns](bugs/import-shifts-fields-if-last-column-is-empty.md)
+- [`import` stores a repeated header as a row](bugs/import-stores-repeated-header-as-row.md)
 - [A comma and a quote in a column's name made import trim every field](bugs/import-trims-values.md)
 - [`import` writes part of an exported CSV row](bugs/import-writes-part-of-exported-csv-row.md)
 - [Import stored part of a row that it reported as not written](bugs/import-writes-part-of-rejected-row.md)
@@ -334,6 +343,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [An incremental backup reused a corrupt file](bugs/incremental-backup-reuses-corrupt-file.md)
 - [After an interrupted flush, a bulk writer reports success for rows that failed](bugs/interrupted-flush-hides-failed-rows.md)
 - [A standby with an invalid block size was ready](bugs/invalid-block-size-passes-start.md)
+- [A joining file server ignores a witness whose own join has ended](bugs/join-ignores-completed-witness.md)
 - [A put whose key started with `-h` exited with 0 and wrote nothing](bugs/key-is-taken-for-help-option.md)
 - [A lagging replica drops a family before it has the earlier writes](bugs/lagging-replica-drops-family-early.md)
 - [A large backup job blocks every later job](bugs/large-backup-job-blocks-restore.md)
@@ -342,10 +352,12 @@ One entry per bug: its trigger, its cause and the fix.
 - [A legal large row cannot be read again, or updated](bugs/large-row-cannot-be-read-again.md)
 - [Large rows exhaust the heap of a region server with several shards](bugs/large-rows-on-many-shards.md)
 - [The last admitted large write takes the space for its own spill](bugs/large-write-takes-the-space-for-its-spill.md)
+- [A late checksum record lets a backup reuse a copy that is being deleted](bugs/late-checksum-record-revives-pruned-copy.md)
 - [A late write of the empty lock commits a backup without its files](bugs/late-empty-lock-write-commits-backup-without-files.md)
 - [A backup succeeded without its files, after another cluster's prune](bugs/late-manifest-lacks-pruned-files.md)
 - [A late mount under running coordinators overwrote their real disks](bugs/late-mount-under-coordinators.md)
 - [A load that was never repeated fails halfway](bugs/later-file-of-load-is-rejected-as-repetition.md)
+- [A leader with a flipped bit kept sending a snapshot that was discarded](bugs/leader-repeats-corrupt-snapshot.md)
 - [An Error from a failure listener hangs a bulk writer's close](bugs/listener-error-hangs-bulk-writer.md)
 - [A load beside an append was acknowledged and never read](bugs/load-beside-append-is-never-read.md)
 - [A load beside a few large rows blocks writes](bugs/load-beside-large-rows-blocks-writes.md)
@@ -363,6 +375,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A master keeps its term although its only region server cannot write](bugs/master-keeps-term-with-only-a-stalled-server.md)
 - [A working master resigned for a standby with the same partition](bugs/master-resigns-for-partitioned-standby.md)
 - [The restart of a partitioned standby made the working master resign](bugs/master-resigns-for-starting-standby.md)
+- [Time that some clock has measured becomes a lifetime extension](bugs/measured-pause-extends-lifetimes.md)
 - [A merged region rejected every write](bugs/merged-region-rejects-all-writes.md)
 - [Without automatic compaction, the master stopped committing](bugs/metadata-region-is-never-compacted.md)
 - [Mounting the data and journal devices in two steps made intact disks count as lost](bugs/mounting-in-two-steps-loses-disks.md)
@@ -376,41 +389,53 @@ One entry per bug: its trigger, its cause and the fix.
 - [A read of Google's Node client that reached its deadline succeeded with rows missing](bugs/node-read-at-deadline-succeeds-without-rows.md)
 - [A file server started on an old copy although another disk was lost](bugs/old-copy-starts-beside-a-lost-disk.md)
 - [A gateway of 0.1.0 that an upgrade has missed ignores a revocation](bugs/old-gateway-ignores-revocation.md)
+- [A master of 0.4.0 drops the lifetime extensions for good](bugs/old-master-drops-lifetime-extensions.md)
 - [`--change-retention` succeeded on an old cluster, and enabled no stream](bugs/old-master-ignores-change-retention.md)
 - [A master of 0.4.0 ignores the time that a confirmation states](bugs/old-master-ignores-stated-time.md)
 - [A server of an old release joins an upgraded cluster and loses writes](bugs/old-server-joins-upgraded-cluster.md)
 - [Older coordinators deleted files that the current ones needed](bugs/older-coordinators-delete-current-files.md)
 - [A file server that found older coordinators stopped only itself](bugs/older-coordinators-halt-the-cluster.md)
 - [Coordinators that returned to an older copy lost the later rows](bugs/older-coordinators-lose-later-rows.md)
+- [Older coordinators destroyed the state of file servers that they did not list](bugs/older-coordinators-miss-added-file-servers.md)
 - [One absent ZooKeeper record deleted replicas, logs and files](bugs/one-absent-record-deletes-data.md)
 - [One host's boot clock moves all timestamps](bugs/one-boot-clock-moves-timestamps.md)
 - [Oversized regions of one row stop all splits by size on their shard](bugs/one-row-regions-starve-splits.md)
 - [An outage of two file servers filled the other disks](bugs/outage-of-two-servers-fills-the-other-disks.md)
 - [A split stalls for over 2 s although every role has its quorum](bugs/overlapping-faults-prolong-failure-detection.md)
 - [One oversized administrative request killed both masters](bugs/oversized-request-kills-masters.md)
+- [A row that outgrows its limit leaves a load file half applied](bugs/oversized-row-leaves-load-half-applied.md)
 - [A reboot of some hosts needs `clock confirm`](bugs/partial-reboot-leaves-time-unconfirmed.md)
 - [A partition of 60 regions ended with a `CloseStream`](bugs/partition-of-60-regions-is-closed.md)
 - [Two of three region servers that reached no file server kept their regions](bugs/partitioned-majority-keeps-its-regions.md)
 - [A master that loses its region servers in turn fences all of them, and keeps its term](bugs/partitioned-master-fences-every-server.md)
 - [Partitioned masters depose each other, never resign, or fence every server](bugs/partitioned-masters-depose-each-other-and-fence-all-servers.md)
 - [A pattern with alternation selected the wrong rows](bugs/pattern-alternation-selects-wrong-rows.md)
+- [After a pause, the next master waits for file servers that were already down](bugs/pause-blocks-next-master.md)
+- [A region server backdates puts after a pause of its virtual machine](bugs/paused-region-server-backdates-puts.md)
 - [A planned switch loses writes after a corrected clock jump](bugs/planned-switch-loses-writes-after-clock-jump.md)
+- [A reader's lock file with mode 0600 blocks `prune`](bugs/private-reader-lock-blocks-prune.md)
+- [A promoted replica lacks cells that moved through a family which it never had](bugs/promoted-replica-lacks-cells-of-skipped-family.md)
 - [A promotion during a repeated copy omits rows from before `complete_until`](bugs/promotion-during-repeated-copy-omits-rows.md)
 - [A restore soon after a clock correction returns expired cells](bugs/prompt-restore-returns-expired-cells.md)
 - [After a downtime and a rule change, a time-range delete is rejected or erases hidden cells](bugs/provisional-rule-change-rejects-delete.md)
 - [Prune could not run in a full store](bugs/prune-cannot-run-in-full-store.md)
+- [`prune` misses a running restore](bugs/prune-misses-reader.md)
 - [A prune removed the backup that a restore was reading](bugs/prune-removes-backup-during-restore.md)
 - [On full disks, one row of another table kept a purged table's log](bugs/purge-frees-no-log-space.md)
 - [A put after the commit of a relaxed rule is subject to the old one](bugs/put-during-relaxation-is-expired.md)
 - [With correct clocks, puts just after a suspend expire at once](bugs/puts-after-resume-expire.md)
 - [Puts under clocks that are behind expire at the correction](bugs/puts-expire-when-clocks-are-corrected.md)
+- [A resumed SQL query or a Spark read continues in a new table of the same name](bugs/query-continues-in-replaced-table.md)
 - [A query of a missing table succeeded](bugs/query-of-missing-table-succeeds.md)
+- [A queued backup job copied a later table of the same name](bugs/queued-backup-copies-later-table.md)
 - [A range compaction keeps a deleted value](bugs/range-compaction-keeps-deleted-value.md)
 - [A range delete of one large row starts no compaction](bugs/range-delete-of-a-large-row-is-not-compacted.md)
 - [Range deletes starve a table's flush, so a snapshot hangs and an undo snapshot lacks rows](bugs/range-deletes-starve-flush.md)
+- [A load or range delete succeeds although it was divided between two tables](bugs/range-write-succeeds-across-two-tables.md)
 - [A client with `read` falsifies the replication status at the source](bugs/reader-falsifies-replication-status.md)
 - [The lock file of another user's interrupted `verify` blocks `prune`](bugs/reader-lock-of-other-user-blocks-prune.md)
 - [With correct clocks, reads and increments just after a suspend use expired cells](bugs/reads-after-resume-return-expired-cells.md)
+- [Without a coordinator quorum, a file whose current record was not loaded was unreadable](bugs/reads-fail-without-a-current-record.md)
 - [Without a coordinator quorum, reads of files that were not open yet failed](bugs/reads-fail-without-coordinator-quorum.md)
 - [After a cluster had shrunk, reads failed without a coordinator quorum](bugs/reads-fail-without-quorum-after-a-shrink.md)
 - [A recovering server regains more load than it can carry evenly](bugs/recovering-server-regains-too-much-load.md)
@@ -418,6 +443,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A refused clone or undrop has taken effect](bugs/refused-clone-takes-effect.md)
 - [A file server behind a rejecting firewall gets no relay](bugs/refused-file-server-gets-no-relay.md)
 - [A refused promotion leaves the replica stopped](bugs/refused-promotion-stops-replica.md)
+- [A region stays on a server that reaches no copy of its files](bugs/region-stays-in-rack-without-its-files.md)
 - [Batches that the gateway rejects keep their streams and exhaust the Java client's memory](bugs/rejected-batches-retain-client-memory.md)
 - [On full disks, a rejected drain led to a takeover that exhausted the reserve](bugs/rejected-drain-exhausts-reserve.md)
 - [Raising an age limit returned rows that reads had omitted](bugs/relaxed-age-limit-returns-expired-rows.md)
@@ -449,13 +475,16 @@ One entry per bug: its trigger, its cause and the fix.
 - [A restore loses live cells that its source table keeps](bugs/restore-loses-cells-that-source-keeps.md)
 - [A restore returns expired cells if the clocks are, or were, behind](bugs/restore-misdates-rule-change.md)
 - [A restore moves or overflows the timestamps of other tables](bugs/restore-moves-timestamps-of-other-tables.md)
+- [A restore reports a copy that is being replaced as missing](bugs/restore-reads-copy-that-is-being-replaced.md)
 - [The retries of a restore filled the file servers' disks](bugs/restore-retries-fill-file-servers.md)
 - [A counter that was written during a clock jump is not erased](bugs/result-from-clock-jump-is-not-erased.md)
 - [A resumed job made an old snapshot the newest backup](bugs/resumed-backup-ranks-above-later-one.md)
+- [A master that resumes sets the region servers' time back](bugs/resumed-master-sets-time-back.md)
 - [After many retention changes, one scan gets servers declared dead](bugs/retention-changes-make-a-scan-stall-servers.md)
 - [A retried `createSnapshot` recreated a snapshot that was dropped during the call](bugs/retried-snapshot-returns-after-drop.md)
 - [A revocation ignored a gateway after a return to a copy](bugs/return-to-copy-hides-a-gateway.md)
 - [An old coordinator that returns during its move stops the quorum](bugs/returning-coordinator-stops-its-move.md)
+- [A returning coordinator made a healthy replacement leave the quorum](bugs/returning-peer-supersedes-replacement.md)
 - [After the loss of two of ten file servers, repair filled the disks and stalled](bugs/returns-to-replicas-fill-the-disks.md)
 - [A gateway counted as stopped once another machine had its address](bugs/reused-address-hides-a-gateway.md)
 - [A verified backup cannot be restored, because the master has grown its schema](bugs/revised-rule-history-blocks-restore.md)
@@ -466,11 +495,14 @@ One entry per bug: its trigger, its cause and the fix.
 - [After a restart and a rule change, absent rows reject increments](bugs/rule-change-after-restart-blocks-increments.md)
 - [A rule change after an upgrade from 0.1.0 rejects increments of expired counters](bugs/rule-change-after-upgrade-rejects-increments.md)
 - [`node declare-lost` accepts a coordinator of the serving quorum](bugs/running-coordinator-is-declared-lost.md)
+- [A scan fails for an outage that has ended](bugs/scan-fails-for-outage-that-has-ended.md)
 - [A scanner skips a page after its caller's timeout](bugs/scanner-skips-page-after-timeout.md)
+- [A schema change on a master that is cut off fences all region servers](bugs/schema-change-on-cut-off-master-fences-all-servers.md)
 - [A schema change returns before a dead server is fenced, and later writes are lost](bugs/schema-change-returns-before-dead-server-is-fenced.md)
 - [The scrubber verified the page cache instead of the disk](bugs/scrubber-reads-the-page-cache.md)
 - [A partial partition kept a range offline, because a seal insisted on an unacknowledged tail](bugs/seal-insists-on-unacknowledged-tail.md)
 - [A second `declare-lost` gave up the only copy of the coordinators' records](bugs/second-declaration-discards-the-only-copy.md)
+- [The second replica of a chain is promoted between interleaved retention versions](bugs/second-replica-is-promoted-between-retention-versions.md)
 - [Running time confirms clocks that booted behind, and their correction expires puts](bugs/self-confirmed-boot-behind-expires-puts.md)
 - [A server that reached only some file servers kept regions that it could not read](bugs/server-keeps-regions-that-it-cannot-read.md)
 - [A server whose certificate has expired stays ready, and fails the calls that choose it as a seed](bugs/server-with-expired-certificate-stays-ready.md)
@@ -486,20 +518,25 @@ One entry per bug: its trigger, its cause and the fix.
 - [The Kafka sink rejects doubles that RapidJSON has printed](bugs/sink-rejects-doubles-with-inexact-last-digit.md)
 - [The Kafka sink stores an unpaired surrogate as `?`](bugs/sink-replaces-unpaired-surrogate.md)
 - [The Kafka sink skips 500 records if it is resumed during a rebalance](bugs/sink-skips-records-after-resume-in-rebalance.md)
+- [The Kafka sink stalls after a resume with a full buffer](bugs/sink-stalls-after-resume-with-full-buffer.md)
+- [The Kafka sink stores one field's digits in another](bugs/sink-stores-digits-of-other-field.md)
 - [The Kafka sink stores `18446744073709551615` as `-1`](bugs/sink-stores-other-number-than-record.md)
 - [The Kafka sink swaps two records with the same key and timestamp](bugs/sink-writes-rows-of-revoked-partition.md)
 - [A time service that slews the clocks erases cells early](bugs/slewed-clocks-erase-cells.md)
+- [A correction in many steps expires puts early](bugs/slewed-correction-drops-lifetime-extensions.md)
 - [Large values on a saturated link exhaust direct memory, and servers are declared dead in turn](bugs/slow-clients-exhaust-direct-memory.md)
 - [Slow uploads keep a dead server's regions offline](bugs/slow-uploads-block-log-replay.md)
 - [A small file-server.max-queued-size stopped flushes](bugs/small-queue-setting-stops-flushes.md)
 - [A restarted server confirms a flush that it never made, and a snapshot lacks its rows](bugs/snapshot-misses-rows-of-restarted-server.md)
 - [A retried `createSnapshot` recreated its snapshot after 512 other drops](bugs/snapshot-returns-after-many-drops.md)
 - [A coordinator never purged the snapshots that had filled its disk](bugs/snapshots-keep-coordinator-disk-full.md)
+- [Some boots with clocks that are behind extend no lifetime](bugs/some-boots-behind-extend-no-lifetime.md)
 - [Spark ignores the options of a statement](bugs/spark-ignores-options-of-statement.md)
 - [A running Spark job fails while its seed restarts](bugs/spark-job-fails-while-seed-restarts.md)
 - [Spark reads `72F` as 72.0](bugs/spark-reads-unfit-text-as-number.md)
 - [A wrong clock on Spark's driver discards writes](bugs/spark-write-lost-with-wrong-driver-clock.md)
 - [On full disks, a split or move stopped the reads of its range](bugs/split-on-full-disks-stops-reads.md)
+- [A split within thousands of range deletes times out](bugs/split-within-range-deletes-times-out.md)
 - [After a restart with 40,000 regions, splitting ranges served late](bugs/splits-settle-late-after-restart.md)
 - [A stale space estimate admitted rows that no replay could spill](bugs/stale-space-estimate-admits-too-many-rows.md)
 - [A stalled drain fenced a serving server whose log no new owner could reach](bugs/stalled-drain-fences-a-serving-server.md)
@@ -512,15 +549,20 @@ One entry per bug: its trigger, its cause and the fix.
 - [One start without the data device emptied the journal into the mount point](bugs/start-without-data-device-empties-journal.md)
 - [A started copy of the directories destroys rows of the original](bugs/started-copy-destroys-rows-of-original.md)
 - [A copy of the data directories, started at other addresses, destroyed rows of the original](bugs/started-copy-of-cluster-destroys-original-rows.md)
+- [A server's own background threads silence it on busy CPUs](bugs/starved-threads-delay-safepoints.md)
 - [A corrected step back after a long downtime returns expired cells](bugs/step-back-after-long-downtime.md)
 - [After a downtime, puts during a step back expire at the correction](bugs/step-back-after-restart-loses-new-puts.md)
 - [A corrected step back returns expired cells permanently](bugs/step-back-at-finalization.md)
 - [`node check-stop` allows the stop of the coordinator that connects the other two](bugs/stop-check-allows-stop-of-bridging-coordinator.md)
+- [`node check-stop` allows the stop of a master whose successor cannot serve](bugs/stop-check-allows-stop-of-master-without-successor.md)
+- [`node check-stop` allows the stop of the only coordinator that the masters reach](bugs/stop-check-allows-stop-of-only-reachable-coordinator.md)
+- [`node check-stop` ignored a firewall on the coordinators' ZooKeeper ports](bugs/stop-check-ignores-blocked-quorum-ports.md)
 - [`node check-stop` takes a firewall's refusal for an exit](bugs/stop-check-takes-firewall-refusal-for-exit.md)
 - [`node check-stop` allows a stop that ends all service](bugs/stop-check-trusts-missing-heartbeats.md)
 - [`node check-stop` allows the stop of the only master that reaches the file servers](bugs/stop-check-trusts-standby-without-file-servers.md)
 - [A cluster-wide duration such as `90M` is ignored after the upgrade](bugs/stored-duration-is-ignored-after-upgrade.md)
 - [A scan of stored keys ignored its filter, columns and time range](bugs/stored-keys-ignore-their-filter.md)
+- [A stream that was enabled under fast clocks refuses start times](bugs/stream-dated-by-fast-clocks-refuses-start-times.md)
 - [Tokens and replicas mix two histories after a cluster returns to a copy](bugs/stream-mixes-histories-after-return-to-copy.md)
 - [After a suspend, a master restart or a backup returns expired cells](bugs/suspend-returns-expired-cells.md)
 - [A suspend without a majority becomes a lifetime extension](bugs/suspend-without-majority-extends-lifetimes.md)
@@ -528,6 +570,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A table id repeats after a return to a copy of the directories](bugs/table-id-repeats-after-rollback.md)
 - [A table with a boundary of 4,097 bytes cannot be replicated](bugs/table-with-long-boundary-cannot-be-replicated.md)
 - [A server compacts under an old schema, and deletes rows that a relaxed age limit keeps](bugs/takeover-under-stale-schema-deletes-rows.md)
+- [After a master failover, the takeover waited for a cluster that was not starting](bugs/takeover-waits-after-master-failover.md)
 - [The tarball lacked the upgrade steps](bugs/tarball-lacks-changelog.md)
 - [One client's rate-limited aggregates block those of all other clients](bugs/throttled-aggregates-block-other-clients.md)
 - [One throttled backup blocked all other jobs](bugs/throttled-backup-blocks-restore.md)
@@ -537,7 +580,9 @@ One entry per bug: its trigger, its cause and the fix.
 - [A token misses a return to a copy after a rolling upgrade](bugs/token-misses-return-to-copy-after-rolling-upgrade.md)
 - [A metadata commit was logged in part, and a table lost its regions](bugs/torn-metadata-commit.md)
 - [Transient read errors made file servers discard intact replicas](bugs/transient-read-errors-destroy-replicas.md)
+- [A truncated 404 fails a backup job](bugs/truncated-error-fails-backup-job.md)
 - [`import` reads the year `99` as 2099](bugs/two-digit-year-lands-in-future.md)
+- [An undeclared outage left erasure-coded files without redundancy](bugs/undeclared-outage-leaves-files-without-redundancy.md)
 - [An undo snapshot that was seconds old expired when the corrected time was confirmed](bugs/undo-snapshot-expires-when-clocks-are-corrected.md)
 - [An undo snapshot was dropped early, even to free 10 KB](bugs/undo-snapshot-is-dropped-early.md)
 - [An undo snapshot is dropped while a file server restarts](bugs/undo-snapshot-is-evicted-while-a-file-server-restarts.md)
@@ -552,6 +597,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [One client's unread streams make other clients' scans fail](bugs/unread-streams-block-other-scans.md)
 - [The steps for reverting an upgrade omitted the journal directories](bugs/upgrade-copy-omits-journals.md)
 - [After an upgrade from 0.1.0, expired cells count toward the row size limit](bugs/upgrade-counts-expired-cells-in-row-size.md)
+- [The upgrade replaces the snapshot of a running backup](bugs/upgrade-replaces-snapshot-of-running-backup.md)
 - [After an upgrade from 0.2.0, a current client is rejected as old](bugs/upgraded-client-is-rejected-as-old.md)
 - [A replica that is upgraded after its source can miss the source's return to a copy](bugs/upgraded-replica-misses-return-to-copy.md)
 - [A version delete brings back an expired version](bugs/version-delete-reveals-expired-version.md)
@@ -563,4 +609,5 @@ One entry per bug: its trigger, its cause and the fix.
 - [Writers never leave a partitioned, deposed server, because it reports an overload](bugs/writer-never-leaves-partitioned-server.md)
 - [Writes reached another file server at the same address, which deleted them](bugs/writes-reach-another-file-server.md)
 - [A cluster wrote to removed file servers that had joined another cluster](bugs/writes-reach-file-server-of-another-cluster.md)
+- [Writes resumed a second after full disks had space again](bugs/writes-resume-late-after-full-disks.md)
 - [A wrongly measured suspend counts as proof](bugs/wrong-suspend-duration-erases-rows.md)

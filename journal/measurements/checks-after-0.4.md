@@ -1,7 +1,7 @@
 # Independent checks of the fixes after 0.4.0
 
-Models that wrote none of the fixes checked them on real processes, each for about 30 minutes. All shared one overloaded machine, so their durations mean little.
-Each bug that they found has an entry in [bugs/](../README.md#bugs). The fixes of those bugs had a rerun of the tester's script, but no further tester.
+Models that wrote none of the fixes checked them on real processes, each for 30 to 60 minutes. All shared one overloaded machine, so their durations mean little.
+Each bug that they found has an entry in [bugs/](../README.md#bugs). The fixes of the latest testers' finds had no further tester.
 
 ## Rolling upgrade
 
@@ -10,26 +10,38 @@ No operation failed, and the audit of 447,171 rows found no violation. The load 
 
 ## Not measured
 
-- The main job's rate, and whether its files per region level off.
-- The cost of the wall-clock reading in each request, of the full reread in each backup, and of the replica's new page window.
+- Whether the main job's files per region level off. [Short runs](cost-of-fixes-after-0.4.md) give its cost.
+- The cost of the full reread in each backup, and of the replica's new page window.
 
 ## Untried leads
 
 These come from reading the code. None was reproduced.
 
-### Backups and replication
+### Backups, replication and loads
 
+- A region server of 0.4.0 discards the summary of earlier loads first, so a load from before the end of a rolling upgrade can apply twice. The changelog's checklist has the avoidance.
+- A resumed import that also retries a file can count earlier rows as its own, in its report.
+- A confirmed time that is behind lowers a stream's start for good, so a consumer can then start before the stream without an error.
+- Range deletes locked their keys for 2 to 3 s without an outage, and twice for over a minute in a restart on overloaded CPUs. That was seen, but not traced.
 - After any earlier relaxation of an age limit, `promote` is refused during every copy, also one that only follows an expired stream.
 
 ### Clocks
 
+- A region server that starts within about 200 ms of its master's resume gets that master's stale time.
+- Once, `clock status` found no active master for 30 s after a pause, and once a master refused connections after one. Neither log was kept.
 
 ### Masters and the file service
 
+- After a temporary blank mount over an intact disk, a file server restarted on the blank one, and stayed failed after its removal until another restart. That was seen once.
+- A joining file server is listed as `full`, and `check` does not name it.
+- A read that fails a block checksum tries no other replica.
 - While one master runs 0.4.0, the two may rewrite the list of nodes once a second each.
 
 ### Clients and the gateway
 
+- A gateway of 0.4.0 rejected a query within 31 bytes of the limit that a newer one had prepared.
+- `changes` also deletes its new token file if a token expires before the first catch-up, so a supervisor with a relative `--start-time` continues past the gap after one error.
+- Spark's writes are bound to no table id.
 - A Kafka transformation such as `Cast` to a string hides a changed number from the sink. The sink also rejects a real `-1` beside an unmapped `18446744073709551615`.
 - A change reader can refuse a valid token if it and one region server both have the schema from before a master's restart.
 - Under a byte limit, a large get delays small ones, and a steady stream of small loads may starve a large one.
