@@ -10,6 +10,10 @@
 
 **Cost.** One more request per snapshot.
 
-**Remains.** Released clients send no count, and neither do `createTable` and `cloneSnapshot`. `CallOutcomeTest#retriedCloneFailsAfterMoreDropsThanMasterRetains` shows a clone that returns in the simulation. No fix was tried.
+**Tables.** `createTable` and `cloneSnapshot` had the same fault, also seen only in the simulation, and now send the count too, for one more request each. Any grant permits its read, and a master of 0.4.0 returns none. A clone that drops its snapshot needs none.
 
-**Test.** `CallOutcomeTest#retriedSnapshotCreationFailsAfterMoreDropsThanMasterRetains`.
+**Remains.** Released clients send no count.
+
+**Test.** `CallOutcomeTest#retriedSnapshotCreationFailsAfterMoreDropsThanMasterRetains`, `#retriedTableCreationFailsAfterMoreDropsThanMasterRetains` and `#retriedCloneFailsAfterMoreDropsThanMasterRetains`.
+
+**A wrong test.** The added request changed the simulation's random choices, and `MultiScanTest#stopsAllScansWhenOneFails` saw two requests instead of one. A trace showed that the failing scan's lookup had chosen the delayed connection, so the first page arrived before the failure. The test now asserts that no request follows the failure.

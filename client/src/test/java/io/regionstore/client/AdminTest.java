@@ -11,10 +11,12 @@ import io.regionstore.protocol.CompactTableRequest;
 import io.regionstore.protocol.ConfirmClockRequest;
 import io.regionstore.protocol.CreateTableRequest;
 import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.ListSnapshotsRequest;
 import io.regionstore.protocol.NodeWaitList;
 import io.regionstore.protocol.RegionList;
 import io.regionstore.protocol.RegionPageToken;
 import io.regionstore.protocol.RegionSummary;
+import io.regionstore.protocol.SnapshotList;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
@@ -84,15 +86,24 @@ class AdminTest extends SimulatedClientTest {
             .withFamily("c", Retention.KEEP_ALL)
             .withMaxRegionSize(1 << 20)
             .withSeriesPrefixLength(8);
-    firstServer.process.pause();
+    var listings = new ArrayList<ListSnapshotsRequest>();
+    firstServer.serve(
+        AdminMethods.LIST_SNAPSHOTS,
+        request -> {
+          listings.add(request);
+          return SnapshotList.newBuilder().setDropCount(7).build();
+        });
     CompletableFuture<TableDefinition> creation =
         admin.createTable(definition, List.of(encodeUtf8("m")));
+    simulation.runUntil(() -> !listings.isEmpty(), AWAIT_TIMEOUT);
+    firstServer.process.pause();
     runForMillis(1000);
     cluster.masterAddress = "server1:1";
     assertThat(awaitWithinMillis(creation, 500)).isEqualTo(definition);
     firstServer.process.resume();
     runForMillis(100);
     assertThat(requests).containsExactly(requests.get(0), requests.get(0));
+    assertThat(requests.get(0).getEarlierDropCount()).isEqualTo(7);
     assertThat(requests.get(0).getSchema().getFamilies(0).getRetention().getMaxVersions())
         .isEqualTo(1);
   }
@@ -254,6 +265,7 @@ class AdminTest extends SimulatedClientTest {
   @Test
   void failsIfOldMasterIgnoresChangeRetention() {
     TableSchema schema = TableSchema.newBuilder().setName("vehicles").build();
+    firstServer.serve(AdminMethods.LIST_SNAPSHOTS, request -> SnapshotList.getDefaultInstance());
     firstServer.serve(AdminMethods.CREATE_TABLE, request -> schema);
     firstServer.serve(AdminMethods.ALTER_TABLE, request -> schema);
     Duration retention = Duration.ofDays(1);

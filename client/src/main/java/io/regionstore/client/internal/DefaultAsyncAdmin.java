@@ -104,10 +104,15 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
         admin -> {
           splitKeys.forEach(key -> request.addSplitKeys(encodeKey(key)));
           return admin
-              .submitCall(
-                  Kind.WRITE,
-                  AdminMethods.CREATE_TABLE,
-                  () -> request.setRequestId(admin.createRequestId()).build())
+              .fetchDropCount()
+              .thenCompose(
+                  dropCount -> {
+                    dropCount.ifPresent(request::setEarlierDropCount);
+                    return admin.submitCall(
+                        Kind.WRITE,
+                        AdminMethods.CREATE_TABLE,
+                        () -> request.setRequestId(admin.createRequestId()).build());
+                  })
               .thenApply(
                   schema ->
                       AdminMessages.decodeChangedTable(

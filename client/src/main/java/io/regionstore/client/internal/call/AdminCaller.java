@@ -7,6 +7,7 @@ import io.regionstore.client.internal.core.CallerScope;
 import io.regionstore.client.internal.routing.ClientContext;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.ListSnapshotsRequest;
 import io.regionstore.protocol.TableRequest;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
@@ -15,6 +16,7 @@ import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -95,6 +97,27 @@ public final class AdminCaller {
                     : failedFuture(failure))
         .thenCompose(
             schema -> submitCall(kind, method, () -> requestFactory.apply(schema.getTableId())));
+  }
+
+  /**
+   * Reads the master's count of drops, with which it rejects a retried creation whose first attempt
+   * it may have forgotten. A master of 0.4.0 has none. Any grant permits the read.
+   */
+  public CompletableFuture<OptionalLong> fetchDropCount() {
+    return submitCall(
+            Kind.READ,
+            AdminMethods.LIST_SNAPSHOTS,
+            ListSnapshotsRequest.newBuilder().setOmitsSnapshots(true)::build)
+        .thenApply(
+            list ->
+                list.hasDropCount() ? OptionalLong.of(list.getDropCount()) : OptionalLong.empty())
+        .exceptionallyCompose(
+            failure ->
+                StoreException.getCode(failure) == ErrorCode.PERMISSION_DENIED
+                    // The audit log records the creation's own denial. A count of 0 is never too
+                    // high.
+                    ? CompletableFuture.completedFuture(OptionalLong.of(0))
+                    : failedFuture(failure));
   }
 
   public <Q, R> CompletableFuture<R> submitAnyServerCall(

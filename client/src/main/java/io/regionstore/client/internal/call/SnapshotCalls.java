@@ -12,6 +12,7 @@ import io.regionstore.protocol.SnapshotHandle;
 import io.regionstore.runtime.ErrorCode;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -24,20 +25,14 @@ public record SnapshotCalls(AdminCaller caller) {
             list -> list.getSnapshotsList().stream().map(AdminMessages::decodeSnapshot).toList());
   }
 
-  /** The drop count lets the master reject a retry whose first attempt it may have forgotten. */
   public CompletableFuture<SnapshotInfo> submitCreation(String tableName, String snapshotName) {
     var request =
         CreateSnapshotRequest.newBuilder().setTableName(tableName).setSnapshotName(snapshotName);
     return caller
-        .submitCall(
-            Kind.READ,
-            AdminMethods.LIST_SNAPSHOTS,
-            ListSnapshotsRequest.newBuilder().setOmitsSnapshots(true)::build)
+        .fetchDropCount()
         .thenCompose(
-            list -> {
-              if (list.hasDropCount()) {
-                request.setEarlierDropCount(list.getDropCount());
-              }
+            dropCount -> {
+              dropCount.ifPresent(request::setEarlierDropCount);
               return caller.changeTable(
                   Kind.LONG_WRITE,
                   AdminMethods.CREATE_SNAPSHOT,
@@ -90,11 +85,20 @@ public record SnapshotCalls(AdminCaller caller) {
             .setSnapshot(handle)
             .setNewTableName(newTableName)
             .setDropsSnapshot(dropsSnapshot);
-    return caller
-        .submitCall(
-            Kind.LONG_WRITE,
-            AdminMethods.CLONE_SNAPSHOT,
-            () -> request.setRequestId(caller.createRequestId()).build())
+    // A clone that drops its snapshot cannot take effect twice.
+    CompletableFuture<OptionalLong> earlierDropCount =
+        dropsSnapshot
+            ? CompletableFuture.completedFuture(OptionalLong.empty())
+            : caller.fetchDropCount();
+    return earlierDropCount
+        .thenCompose(
+            dropCount -> {
+              dropCount.ifPresent(request::setEarlierDropCount);
+              return caller.submitCall(
+                  Kind.LONG_WRITE,
+                  AdminMethods.CLONE_SNAPSHOT,
+                  () -> request.setRequestId(caller.createRequestId()).build());
+            })
         .thenApply(AdminMessages::decodeTable);
   }
 }

@@ -195,7 +195,7 @@ public final class SnapshotAdmin {
     }
     if (existing.isEmpty() && request.hasEarlierDropCount()) {
       DroppedCreations.checkDropsRetained(
-          state, request.getEarlierDropCount(), request.getSnapshotName());
+          state, request.getEarlierDropCount(), "snapshot", request.getSnapshotName());
     }
     return existing.map(SnapshotRecord::getSummary);
   }

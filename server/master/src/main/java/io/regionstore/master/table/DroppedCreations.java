@@ -47,12 +47,12 @@ public final class DroppedCreations {
    * are retained.
    */
   public static void checkDropsRetained(
-      MetadataState state, long earlierDropCount, String snapshotName) {
+      MetadataState state, long earlierDropCount, String typeName, String name) {
     if (state.getCounters().getDropCount() - earlierDropCount > RETAINED_DROP_COUNT) {
       throw new StoreException(
           ErrorCode.NOT_FOUND,
-          "over %d tables and snapshots were dropped during this call, so an earlier attempt may have created snapshot '%s'"
-              .formatted(RETAINED_DROP_COUNT, snapshotName));
+          "over %d tables and snapshots were dropped during this call, so an earlier attempt may have created %s '%s'"
+              .formatted(RETAINED_DROP_COUNT, typeName, name));
     }
   }
 }

@@ -93,22 +93,35 @@ public final class TableCreator {
     return runCreation(
         schema.getName(),
         request.getRequestId(),
-        edit ->
-            beginCreation(
-                schema,
-                request.getRequestId(),
-                contents.stream(),
-                regionsSize,
-                /* consumesUndoSnapshot= */ false,
-                _ -> {},
-                edit));
+        edit -> {
+          if (request.hasEarlierDropCount()) {
+            DroppedCreations.checkDropsRetained(
+                state, request.getEarlierDropCount(), "table", schema.getName());
+          }
+          return beginCreation(
+              schema,
+              request.getRequestId(),
+              contents.stream(),
+              regionsSize,
+              /* consumesUndoSnapshot= */ false,
+              _ -> {},
+              edit);
+        });
   }
 
   /** As {@link #createTable}, with the regions and files of a snapshot. */
   CompletableFuture<TableSchema> cloneSnapshot(CloneSnapshotRequest request) {
     SchemaRules.checkTableName(request.getNewTableName());
     return runCreation(
-        request.getNewTableName(), request.getRequestId(), edit -> beginClone(request, edit));
+        request.getNewTableName(),
+        request.getRequestId(),
+        edit -> {
+          if (request.hasEarlierDropCount()) {
+            DroppedCreations.checkDropsRetained(
+                state, request.getEarlierDropCount(), "table", request.getNewTableName());
+          }
+          return beginClone(request, edit);
+        });
   }
 
   public static StoreException createExistingTableError(String name) {

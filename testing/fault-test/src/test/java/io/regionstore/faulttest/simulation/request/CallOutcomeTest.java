@@ -26,7 +26,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -147,23 +146,42 @@ class CallOutcomeTest {
   }
 
   @Test
-  @Tag("expected-failure")
   void retriedCloneFailsAfterMoreDropsThanMasterRetains() {
     script.await(admin.createSnapshot(TABLE, "snapshot"));
     dropFirstReply(AdminMethods.CLONE_SNAPSHOT);
-    var creation = admin.cloneSnapshot("snapshot", "clone");
+
+    assertRetryFailsAfterManyDrops(admin.cloneSnapshot("snapshot", "new"));
+
+    script.await(admin.cloneSnapshot("snapshot", "new"));
+  }
+
+  @Test
+  void retriedTableCreationFailsAfterMoreDropsThanMasterRetains() {
+    var definition = TableDefinition.create("new").withFamily("f");
+    dropFirstReply(AdminMethods.CREATE_TABLE);
+
+    assertRetryFailsAfterManyDrops(admin.createTable(definition));
+
+    script.await(admin.createTable(definition));
+  }
+
+  private void assertRetryFailsAfterManyDrops(CompletableFuture<TableDefinition> creation) {
     simulation.runFor(Duration.ofSeconds(1));
-    script.await(admin.dropTable("clone", UndoMode.PURGE));
+    // Delays the retry, which would otherwise follow the timeout of the first attempt.
+    NetworkRule lostRetries =
+        simulation.getNetwork().dropMessages(NetworkRule.matchRequests(AdminMethods.CREATE_TABLE));
+    script.await(admin.dropTable("new", UndoMode.PURGE));
     for (int index = 0; index < 512; index++) {
       script.await(admin.createSnapshot(TABLE, "other"));
       script.await(admin.dropSnapshot("other"));
     }
     assertThat(creation).isNotDone();
 
+    lostRetries.remove();
     script.cluster.getActiveMaster().getProcess().kill();
 
-    script.await(creation);
-    assertThat(script.await(admin.listTables())).hasSize(2);
+    assertUnknownOutcome(creation);
+    assertThat(script.await(admin.listTables())).hasSize(1);
   }
 
   @Test

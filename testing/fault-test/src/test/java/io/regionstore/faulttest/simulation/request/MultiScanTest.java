@@ -110,8 +110,11 @@ class MultiScanTest {
     assertThatThrownBy(() -> script.await(script.table.scanAll(scans)))
         .isInstanceOf(InvalidRequestException.class)
         .hasMessageContaining("absent");
+    // The lookup of the absent family can wait behind the first request, on the same connection.
+    int requestCount = requests.getMatchCount();
+    assertThat(requestCount).isBetween(1, 2);
     script.simulation.runFor(Duration.ofSeconds(2));
-    assertThat(requests.getMatchCount()).isEqualTo(1);
+    assertThat(requests.getMatchCount()).isEqualTo(requestCount);
   }
 
   @Test
