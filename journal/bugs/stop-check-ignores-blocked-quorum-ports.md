@@ -12,4 +12,4 @@
 
 **Remains.** A firewall that refuses connections to the quorum port alone looks like a follower without a listener. A temporary listener was not tried, because it could take the port from a new leader. The expected failure `PeerPortProbeTest#reportsQuorumPortThatRefusesConnections` shows only the probe's verdict. Two coordinators of 0.4.0 do not probe each other, and the servers' links to the client ports are not probed.
 
-**Test.** `StopCheckerTest#refusesStopIfOtherCoordinatorsReachOnlyEachOthersRpcPort`, with a simulated probe, and `PeerPortProbeTest` on real sockets.
+**Test.** `StopCheckerTest#refusesStopIfOtherCoordinatorsReachOnlyEachOthersRpcPort`, with a simulated probe, and `PeerPortProbeTest` on real sockets. In one run of the tester's script, the check refused the stop and named the four blocked ports. Without the firewall it allowed the stop, and the cluster served.
