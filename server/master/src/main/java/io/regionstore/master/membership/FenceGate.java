@@ -52,7 +52,7 @@ final class FenceGate {
       lastIsolationNanos = term.getNowNanos();
     }
     if (((waitingChangeCount > 0 || mayHaveStaleTime(server))
-            && !discovery.isRunning(server.getProcessAddress()))
+            && discovery.isStopped(server.getProcessAddress()))
         || term.getNowNanos() - lastIsolationNanos >= RECONNECTION_TIME.toNanos()) {
       registry.declareDead(server, verdict.reason());
     } else {

@@ -9,8 +9,10 @@ import io.regionstore.protocol.NodeRole;
 import io.regionstore.rpc.Address;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds region server processes by their heartbeats to the coordinators. One that is cut off from
@@ -24,6 +26,7 @@ final class ServerDiscovery {
 
   private final ProcessContext context;
   private final Map<Address, Long> listingNanosByAddress = new HashMap<>();
+  private final Map<Address, Long> completeListingNanosByCoordinator = new HashMap<>();
   private long lastStartNanos;
 
   ServerDiscovery(ProcessContext context) {
@@ -31,24 +34,32 @@ final class ServerDiscovery {
     lastStartNanos = context.environment().getEventLoop().getMonotonicNanos();
   }
 
-  /** Returns whether a recent discovery has found a process at {@code address}. */
-  boolean isRunning(Address address) {
-    Long listingNanos = listingNanosByAddress.get(address);
-    return listingNanos != null
-        && context.environment().getEventLoop().getMonotonicNanos() - listingNanos
-            < RETENTION.toNanos();
+  /**
+   * Returns whether most coordinators have recently listed all running processes, and none has
+   * listed {@code address}. A missing response, as after a pause of this master, shows nothing.
+   */
+  boolean isStopped(Address address) {
+    if (!hasCoordinators()) {
+      return true;
+    }
+    List<Address> coordinators = context.settings().get(CoordinatorSettings.COORDINATORS);
+    return !isRecent(listingNanosByAddress.get(address))
+        && 2
+                * coordinators.stream()
+                    .map(completeListingNanosByCoordinator::get)
+                    .filter(this::isRecent)
+                    .count()
+            > coordinators.size();
   }
 
   /** Passes each address to {@code listener} later, unless the last discovery is recent. */
   void discoverServers(Consumer<Address> listener) {
     long nowNanos = context.environment().getEventLoop().getMonotonicNanos();
-    // A simulated cluster has no coordinator processes.
-    if (nowNanos - lastStartNanos < INTERVAL.toNanos()
-        || !context.settings().values().containsKey(CoordinatorSettings.COORDINATORS.key())) {
+    if (nowNanos - lastStartNanos < INTERVAL.toNanos() || !hasCoordinators()) {
       return;
     }
     lastStartNanos = nowNanos;
-    listingNanosByAddress.keySet().removeIf(address -> !isRunning(address));
+    listingNanosByAddress.values().removeIf(listingNanos -> !isRecent(listingNanos));
     for (Address coordinator : context.settings().get(CoordinatorSettings.COORDINATORS)) {
       var _ =
           context
@@ -59,14 +70,30 @@ final class ServerDiscovery {
                   Empty.getDefaultInstance(),
                   INTERVAL)
               .thenAccept(
-                  response ->
-                      response.getHeartbeatsList().stream()
-                          .map(NodeHeartbeat::getIdentity)
-                          .filter(node -> node.getRole() == NodeRole.REGION_SERVER)
-                          .map(node -> Address.parse(node.getAddress()))
-                          .forEach(
-                              listener.andThen(
-                                  address -> listingNanosByAddress.put(address, nowNanos))));
+                  response -> {
+                    response.getHeartbeatsList().stream()
+                        .map(NodeHeartbeat::getIdentity)
+                        .filter(node -> node.getRole() == NodeRole.REGION_SERVER)
+                        .map(node -> Address.parse(node.getAddress()))
+                        .forEach(
+                            listener.andThen(
+                                address ->
+                                    listingNanosByAddress.merge(address, nowNanos, Math::max)));
+                    if (response.getIsComplete()) {
+                      completeListingNanosByCoordinator.put(coordinator, nowNanos);
+                    }
+                  });
     }
+  }
+
+  private boolean isRecent(@Nullable Long listingNanos) {
+    return listingNanos != null
+        && context.environment().getEventLoop().getMonotonicNanos() - listingNanos
+            < RETENTION.toNanos();
+  }
+
+  /** A simulated cluster has no coordinator processes. */
+  private boolean hasCoordinators() {
+    return context.settings().values().containsKey(CoordinatorSettings.COORDINATORS.key());
   }
 }

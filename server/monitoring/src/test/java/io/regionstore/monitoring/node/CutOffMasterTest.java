@@ -11,7 +11,9 @@ import io.regionstore.client.TableChange;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.client.UndoMode;
 import io.regionstore.coordination.ProcessContext;
+import io.regionstore.protocol.NodeMethods;
 import io.regionstore.rpc.Address;
+import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.SimulatedNetwork;
 import io.regionstore.simulation.Simulation;
 import java.util.List;
@@ -29,6 +31,7 @@ class CutOffMasterTest extends NodeClusterFixture {
   void createTable() {
     killNode("master-2");
     await(admin.createTable(TableDefinition.create(TABLE).withFamily("f")));
+    await(client.getAsyncTable(TABLE).put("row", "f", "q", "value"));
   }
 
   @ParameterizedTest
@@ -55,6 +58,30 @@ class CutOffMasterTest extends NodeClusterFixture {
     await(change);
     runForSeconds(5);
     assertThat(listEpochs()).isEqualTo(epochs);
+    assertRowIsServed();
+  }
+
+  @Test
+  void keepsServersWhileCutOffMasterGetsNoHeartbeatList() {
+    List<Long> epochs = listEpochs();
+    SimulatedNetwork network = simulation.getNetwork();
+    Address master = Simulation.getDefaultAddress("master-1");
+    SERVER_NAMES.forEach(name -> network.partition(master, Simulation.getDefaultAddress(name)));
+    runForSeconds(15);
+    var change =
+        admin.alterTable(TABLE, List.of(new TableChange.AddFamily("new", Retention.KEEP_ALL)));
+    runForSeconds(12);
+
+    NetworkRule rule =
+        network.dropMessages(NetworkRule.matchRequests(NodeMethods.LIST_NODE_HEARTBEATS));
+    runForSeconds(5);
+    rule.remove();
+    network.healAll();
+
+    await(change);
+    runForSeconds(5);
+    assertThat(listEpochs()).isEqualTo(epochs);
+    assertRowIsServed();
   }
 
   @Test
@@ -70,6 +97,11 @@ class CutOffMasterTest extends NodeClusterFixture {
     await(masterAdmin.dropTable(TABLE, UndoMode.PURGE));
 
     assertThat(await(masterAdmin.listTables())).isEmpty();
+  }
+
+  private void assertRowIsServed() {
+    assertThat(await(client.getAsyncTable(TABLE).get("row"))).isPresent();
+    await(client.getAsyncTable(TABLE).put("row", "new", "q", "value"));
   }
 
   private List<Long> listEpochs() {
