@@ -126,7 +126,9 @@ final class ActiveMaster {
     policyPropagator = new PolicyPropagator(term, store, monitor, policyRefresher);
     var reconciler = new Reconciler(term, store, monitor, logService);
     var priorities = new TakeoverPriorities(store.getState(), monitor.getLocatedRegionIds());
-    recovery = new ServerRecovery(term, store, monitor, logService, reconciler, priorities);
+    recovery =
+        new ServerRecovery(
+            term, store, monitor, logService, fileService.getCache(), reconciler, priorities);
     health = new LeaderHealth(term, fileService.getDirectory(), metadataRegion, monitor, recovery);
     balancer = new Balancer(term, store.getState(), monitor);
     unreadableRegionMover =

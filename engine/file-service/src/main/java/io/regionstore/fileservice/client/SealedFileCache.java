@@ -94,7 +94,7 @@ public final class SealedFileCache {
         .orElseGet(() -> reloadFile(fileId));
   }
 
-  Optional<FileRecord> findCachedFile(long fileId) {
+  public Optional<FileRecord> findCachedFile(long fileId) {
     FileRecord file = sealedFiles.get(fileId);
     return Optional.ofNullable(file != null ? file : listedFiles.findFile(fileId));
   }

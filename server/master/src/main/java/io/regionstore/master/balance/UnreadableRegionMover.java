@@ -1,7 +1,8 @@
 package io.regionstore.master.balance;
 
+import static io.regionstore.master.membership.FileReachability.isReadable;
+
 import io.regionstore.fileservice.catalog.FileRecords;
-import io.regionstore.fileservice.catalog.ShardLayouts;
 import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.fileservice.client.FileTable;
 import io.regionstore.fileservice.wire.FileRecord;
@@ -161,14 +162,5 @@ public final class UnreadableRegionMover {
         .map(FileReference::getFileId)
         .flatMap(id -> Stream.ofNullable(files.findFile(id)).map(file -> new Finding(id, file)))
         .filter(finding -> !isReadable(finding.file, server.getUnreachableFileServerNames()));
-  }
-
-  private static boolean isReadable(FileRecord file, List<String> unreachableNames) {
-    List<String> names =
-        file.hasShards()
-            ? ShardLayouts.getServerNames(file.getShards())
-            : FileRecords.getServerNames(file);
-    return names.stream().filter(name -> !unreachableNames.contains(name)).count()
-        >= (file.hasShards() ? file.getShards().getDataShardCount() : 1);
   }
 }

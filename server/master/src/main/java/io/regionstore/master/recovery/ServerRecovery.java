@@ -3,6 +3,7 @@ package io.regionstore.master.recovery;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.regionstore.fileservice.client.SealedFileCache;
 import io.regionstore.log.LogService;
 import io.regionstore.master.membership.Placement;
 import io.regionstore.master.membership.ServerMonitor;
@@ -63,6 +64,7 @@ public final class ServerRecovery {
   private final MetadataState state;
   private final ServerMonitor monitor;
   private final LogService logService;
+  private final SealedFileCache fileCache;
   private final Reconciler reconciler;
   private final TakeoverScheduler scheduler;
   private final TakeoverPriorities priorities;
@@ -78,6 +80,7 @@ public final class ServerRecovery {
       MetadataStore store,
       ServerMonitor monitor,
       LogService logService,
+      SealedFileCache fileCache,
       Reconciler reconciler,
       TakeoverPriorities priorities) {
     this.term = term;
@@ -85,6 +88,7 @@ public final class ServerRecovery {
     this.state = store.getState();
     this.monitor = monitor;
     this.logService = logService;
+    this.fileCache = fileCache;
     this.reconciler = reconciler;
     this.priorities = priorities;
     scheduler = new TakeoverScheduler(term, state, monitor);
@@ -296,6 +300,7 @@ public final class ServerRecovery {
       long serverId, List<Candidate> candidates, List<Long> newOwnerIds, boolean isPriorityOnly) {
     term.reachFailpoint(Failpoint.TAKEOVER_LOG_FENCED);
     var records = new ArrayList<RegionRecord>();
+    var reachability = new TakeoverReachability(monitor, logService, fileCache);
     int replayedCount = 0;
     for (RegionRecord record : priorities.selectNextBatch(serverId, isPriorityOnly)) {
       Optional<Candidate> follower =
@@ -305,7 +310,8 @@ public final class ServerRecovery {
               ? follower.get().serverId()
               : newOwnerIds.get(replayedCount++ % newOwnerIds.size());
       reconciler.recordUnservedDuration(record, getUnservedDuration(record));
-      records.add(RecordTransitions.takeOver(record, newOwnerId));
+      records.add(
+          RecordTransitions.takeOver(record, reachability.chooseOwnerId(record, newOwnerId)));
     }
     LOGGER.info(
         "reassigning {} regions of serverId={}, {} of them to followers",

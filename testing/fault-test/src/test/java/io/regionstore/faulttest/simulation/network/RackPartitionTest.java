@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
 import io.regionstore.faulttest.simulation.SimulatedCluster;
+import io.regionstore.protocol.ClusterMethods;
+import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -309,6 +311,79 @@ class RackPartitionTest {
     script.simulation.getNetwork().healAll();
     script.simulation.runFor(Duration.ofSeconds(10));
     assertThat(script.await(script.admin.checkCluster()).violations()).isEmpty();
+  }
+
+  /** The owner sends the region to the target itself. */
+  @Test
+  @Tag("expected-failure")
+  void movesFlushedRegionWithoutLinkBetweenRegionServers() {
+    ScriptedCluster script = startCluster();
+    script.dropRelayedCalls();
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    script.partitionNode(servers.getFirst(), servers.subList(1, 3));
+
+    separateOwnerFromFlushedFile(script);
+
+    assertThat(script.findOwner("a")).isEqualTo(servers.getFirst());
+    assertThat(script.await(script.admin.checkCluster()).violations())
+        .singleElement()
+        .asString()
+        .contains("has no intact replica within the reach of its owner");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void takesOverInRackOfLog(int remoteServerIndex) {
+    ScriptedCluster script = startCluster();
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    // A follower in the first rack would get the region in any case.
+    script
+        .simulation
+        .getNetwork()
+        .dropMessages(NetworkRule.matchRequests(ClusterMethods.PREPARE_TAKEOVER));
+    separateServerFromFirstRack(script, servers.get(remoteServerIndex), addFileServers(script));
+    script.simulation.runFor(Duration.ofSeconds(25));
+
+    servers.getFirst().getProcess().kill();
+    script.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(script.findOwner("a")).isEqualTo(servers.get(3 - remoteServerIndex));
+    assertThat(script.get("a")).contains("value");
+  }
+
+  /** The master chooses an owner once, and the server that reaches the log starts afterwards. */
+  @Test
+  @Tag("expected-failure")
+  void reassignsRegionWhoseNewOwnerCannotReadLog() {
+    ScriptedCluster script = startCluster();
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    separateServerFromFirstRack(script, servers.get(1), addFileServers(script));
+    servers.getLast().getProcess().kill();
+    script.simulation.runFor(Duration.ofSeconds(25));
+
+    servers.getFirst().getProcess().kill();
+    script.simulation.runFor(Duration.ofSeconds(10));
+    servers.getLast().start();
+    script.simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(script.await(script.admin.checkCluster()).violations())
+        .singleElement()
+        .asString()
+        .startsWith("SINGLE_OWNER");
+    script.simulation.getNetwork().healAll();
+    assertThat(script.get("a")).contains("value");
+  }
+
+  /** The second rack has {@code server} and the three newest file servers. */
+  private static void separateServerFromFirstRack(
+      ScriptedCluster script, Node server, List<Node> oldFileServers) {
+    var firstRack = new ArrayList<>(script.cluster.getNodes(Node.Role.REGION_SERVER));
+    firstRack.remove(server);
+    firstRack.addAll(oldFileServers);
+    script.partitionNode(server, firstRack);
+    for (Node fileServer : script.cluster.getNodes(Node.Role.FILE_SERVER).subList(3, 6)) {
+      script.partitionNode(fileServer, firstRack);
+    }
   }
 
   private static void separateOwnerFromFlushedFile(ScriptedCluster script) {
