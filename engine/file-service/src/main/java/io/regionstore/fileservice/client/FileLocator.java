@@ -38,6 +38,13 @@ final class FileLocator {
   private static final int MAX_CONCURRENT_SEARCHES = 64;
   private static final int MAX_DERIVED_RECORD_COUNT = 10_000;
 
+  /** A record for reads. If {@code isDerived}, it lists only the holders that have responded. */
+  record LocatedFile(FileRecord file, boolean isDerived) {
+    static LocatedFile fromCatalog(FileRecord file) {
+      return new LocatedFile(file, false);
+    }
+  }
+
   /** A server's replica or shard. It may be damaged, because reads verify each page. */
   private record Copy(String serverName, long replicaId, long length) {}
 
@@ -61,27 +68,27 @@ final class FileLocator {
   }
 
   /** Returns a record for a read that ends at {@code endOffset}, if possible without a call. */
-  CompletableFuture<FileRecord> getFile(long fileId, long endOffset) {
+  CompletableFuture<LocatedFile> getFile(long fileId, long endOffset) {
     DerivedRecord derived = derivedRecords.isEmpty() ? null : derivedRecords.get(fileId);
     if (derived != null && endOffset <= derived.file().getSealedLength()) {
       if (loop.getMonotonicNanos() - derived.catalogRetryNanos() >= 0) {
         putDerivedRecord(fileId, derived.file());
         var _ = readCatalog(fileId);
       }
-      return completedFuture(derived.file());
+      return completedFuture(new LocatedFile(derived.file(), true));
     }
     return cache
         .findCachedFile(fileId)
-        .map(CompletableFuture::completedFuture)
+        .map(file -> completedFuture(LocatedFile.fromCatalog(file)))
         .orElseGet(() -> reloadFile(fileId, endOffset));
   }
 
   /** As {@link #getFile}, but uses a cached record only if no other source has one. */
-  CompletableFuture<FileRecord> reloadFile(long fileId, long endOffset) {
-    var result = new CompletableFuture<FileRecord>();
+  CompletableFuture<LocatedFile> reloadFile(long fileId, long endOffset) {
+    var result = new CompletableFuture<LocatedFile>();
     var hedge = new CompletableFuture<Void>();
     EventLoop.ScheduledTask timer = loop.schedule(CATALOG_HEDGE_DELAY, () -> hedge.complete(null));
-    CompletableFuture<FileRecord> load = readCatalog(fileId);
+    CompletableFuture<LocatedFile> load = readCatalog(fileId).thenApply(LocatedFile::fromCatalog);
     Futures.handleOutcome(
         load,
         (_, failure) -> {
@@ -102,17 +109,18 @@ final class FileLocator {
                     return load.exceptionallyCompose(failure -> getCachedFile(fileId, failure));
                   }
                   putDerivedRecord(fileId, derived.get());
-                  return completedFuture(derived.get());
+                  return completedFuture(new LocatedFile(derived.get(), true));
                 }),
         result);
     return result;
   }
 
-  private CompletableFuture<FileRecord> getCachedFile(long fileId, Throwable catalogFailure) {
+  /** Returns the cached record, or fails with {@code cause} if there is none. */
+  CompletableFuture<LocatedFile> getCachedFile(long fileId, Throwable cause) {
     return cache
         .findCachedFile(fileId)
-        .map(CompletableFuture::completedFuture)
-        .orElseGet(() -> failedFuture(catalogFailure));
+        .map(file -> completedFuture(LocatedFile.fromCatalog(file)))
+        .orElseGet(() -> failedFuture(cause));
   }
 
   private CompletableFuture<FileRecord> readCatalog(long fileId) {

@@ -1,10 +1,12 @@
 package io.regionstore.fileservice.client;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.RangeRequest;
 import io.regionstore.fileservice.catalog.FileRecords;
+import io.regionstore.fileservice.client.FileLocator.LocatedFile;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.fileservice.wire.ReplicaLocation;
 import io.regionstore.runtime.AsyncLoops;
@@ -48,9 +50,11 @@ final class SealedFileReader {
 
   CompletableFuture<byte[]> read(long fileId, long offset, int length) {
     // A master needs the coordinators anyway, and names the awaited servers from their records.
-    CompletableFuture<FileRecord> file =
-        isMetadata ? cache.getFile(fileId) : locator.getFile(fileId, offset + length);
-    return readRange(file, fileId, offset, length)
+    CompletableFuture<LocatedFile> file =
+        isMetadata
+            ? cache.getFile(fileId).thenApply(LocatedFile::fromCatalog)
+            : locator.getFile(fileId, offset + length);
+    return readLocatedRange(file, fileId, offset, length)
         .exceptionallyCompose(
             failure ->
                 StoreException.getCode(failure) == ErrorCode.CORRUPTED
@@ -58,17 +62,54 @@ final class SealedFileReader {
                     : FileServiceClient.retryBriefly(
                         environment,
                         () ->
-                            readRange(
+                            readLocatedRange(
                                 reloadIfReachable(fileId, offset + length),
                                 fileId,
                                 offset,
                                 length)));
   }
 
-  private CompletableFuture<FileRecord> reloadIfReachable(long fileId, long endOffset) {
+  private CompletableFuture<LocatedFile> reloadIfReachable(long fileId, long endOffset) {
     return isMetadata
-        ? cache.reloadFile(fileId).exceptionallyCompose(failure -> cache.getFile(fileId))
+        ? cache
+            .reloadFile(fileId)
+            .exceptionallyCompose(failure -> cache.getFile(fileId))
+            .thenApply(LocatedFile::fromCatalog)
         : locator.reloadFile(fileId, endOffset);
+  }
+
+  private CompletableFuture<byte[]> readLocatedRange(
+      CompletableFuture<LocatedFile> locatedFile, long fileId, long offset, int length) {
+    return locatedFile.thenCompose(
+        located -> {
+          CompletableFuture<byte[]> content =
+              readRange(completedFuture(located.file()), fileId, offset, length);
+          return located.isDerived()
+              ? content.exceptionallyCompose(
+                  failure -> readWithCachedRecord(fileId, offset, length, failure))
+              : content;
+        });
+  }
+
+  /**
+   * A derived record may omit intact holders, which the cached record may list. For the same
+   * reason, {@code derivedFailure} proves no corruption.
+   */
+  private CompletableFuture<byte[]> readWithCachedRecord(
+      long fileId, long offset, int length, Throwable derivedFailure) {
+    return readRange(
+            locator.getCachedFile(fileId, derivedFailure).thenApply(LocatedFile::file),
+            fileId,
+            offset,
+            length)
+        .exceptionallyCompose(
+            failure ->
+                StoreException.getCode(failure) == ErrorCode.CORRUPTED
+                    ? Futures.fail(
+                        ErrorCode.UNAVAILABLE,
+                        "the catalog does not respond, and the known copies of fileId=%d are corrupt: %s"
+                            .formatted(fileId, Futures.unwrap(failure).getMessage()))
+                    : failedFuture(failure));
   }
 
   private CompletableFuture<byte[]> readRange(

@@ -8,7 +8,9 @@ import io.regionstore.fileservice.SimulatedFileCluster;
 import io.regionstore.fileservice.SimulatedFileCluster.Node;
 import io.regionstore.fileservice.wire.InventoryResponse;
 import io.regionstore.fileservice.wire.ReplicaSummary;
+import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
 import io.regionstore.simulation.NetworkRule;
 import java.time.Duration;
 import java.util.Arrays;
@@ -187,6 +189,27 @@ class DegradedReadTest {
 
     assertThat(cluster.awaitFailure(fixture.client.files().read(fileId, 6 * SHARD_LENGTH - 3, 1)))
         .hasMessageContaining("lie outside");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsIntactReplicasThatDerivedRecordOmits(boolean hasCachedRecord) {
+    long replicatedFileId = fixture.writeFile(100_001);
+    List<Node> holders = cluster.getReplicaNodes(fixture.client, replicatedFileId);
+    fixture.assertContents();
+    if (!hasCachedRecord) {
+      fixture.client.files().getCache().removeFile(replicatedFileId);
+    }
+    holders.getFirst().corruptPage(replicatedFileId, 1);
+    fixture.simulation.getCoordination().setAvailable(false);
+    holders.subList(1, 3).forEach(node -> node.process.pause());
+
+    Throwable failure = cluster.awaitFailure(fixture.client.files().read(replicatedFileId, 0, 1));
+    holders.subList(1, 3).forEach(node -> node.process.resume());
+    cluster.runForSeconds(10);
+
+    fixture.assertContents();
+    assertThat(StoreException.getCode(failure)).isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
   /** A wrong shard length would map offsets to other bytes of the file. */
