@@ -36,6 +36,7 @@ abstract sealed class Replica permits FileReplica, JournalReplica {
   private final boolean isLogSegment;
   private State state;
   private SpaceClass spaceClass = SpaceClass.STORE_FILE;
+  private boolean hasInvalidContent;
 
   private @Nullable AppendForwarder forwarder;
 
@@ -155,6 +156,17 @@ abstract sealed class Replica permits FileReplica, JournalReplica {
               return readVerified(priority, readable, offset, length)
                   .whenComplete((_, failure) -> checkForDamage(failure));
             });
+  }
+
+  /** Marks the replica as damaged because its content is wrong under valid page checksums. */
+  final void markContentInvalid() {
+    hasInvalidContent = true;
+    checkForDamage(
+        new StoreException(ErrorCode.CORRUPTED, "its content fails its block checksums"));
+  }
+
+  final boolean hasInvalidContent() {
+    return hasInvalidContent;
   }
 
   /** Marks the replica as damaged if {@code failure} is a checksum or disk error. */

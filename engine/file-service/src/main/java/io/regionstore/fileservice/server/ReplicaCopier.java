@@ -68,6 +68,12 @@ final class ReplicaCopier {
   /** Reads a range for another server's copy. */
   CompletableFuture<byte[]> readForRepair(RangeRequest range) {
     Replica replica = store.getReplica(range.fileId());
+    if (replica.hasInvalidContent()) {
+      // Its pages are valid, so a copy would count as intact and replace the correct replicas.
+      return Futures.fail(
+          ErrorCode.CORRUPTED,
+          "the replica of fileId=%d fails its block checksums".formatted(range.fileId()));
+    }
     return sendThrottle
         .awaitPermit(range.length())
         .thenCompose(_ -> replica.read(Priority.BULK_READ, range.offset(), range.length()));

@@ -253,11 +253,10 @@ final class ReplicaService {
     return copier.buildShard(request);
   }
 
-  /** The replica stays readable until repair has replaced it. */
+  /** The replica stays readable for clients until repair has replaced it. */
   private CompletableFuture<Void> markDamaged(FileRequest request) {
     Replica replica = store.getReplica(request.getFileId());
-    var damage = new StoreException(ErrorCode.CORRUPTED, "its content fails its block checksums");
-    return replica.loadExtent(Priority.BULK_READ).thenRun(() -> replica.checkForDamage(damage));
+    return replica.loadExtent(Priority.BULK_READ).thenRun(replica::markContentInvalid);
   }
 
   private CompletableFuture<Void> copyReplica(CopyRequest request) {

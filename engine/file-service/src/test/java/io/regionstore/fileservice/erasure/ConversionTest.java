@@ -222,6 +222,54 @@ class ConversionTest {
   }
 
   @Test
+  void copiesNothingFromMarkedReplicaWhileCorrectOnesAreAbsent() throws IOException {
+    long fileId = fixture.writeFile(FILE_LENGTH);
+    List<Node> holders = fixture.cluster.getReplicaNodes(fixture.client, fileId);
+    ShardFixture.invertFirstByte(holders.getFirst(), fileId);
+    fixture.cluster.await(
+        fixture
+            .client
+            .files()
+            .getDirectory()
+            .getServer(holders.getFirst().name)
+            .call(
+                FileMethods.MARK_DAMAGED,
+                FileRequest.newBuilder().setFileId(fileId).build(),
+                Duration.ofSeconds(1)));
+    holders.subList(1, 3).forEach(node -> node.process.kill());
+
+    startVerifyingRepairer(fixture.contentsByFileId.get(fileId));
+    fixture.cluster.runForSeconds(120);
+
+    assertThat(fixture.cluster.await(fixture.client.files().read(fileId, 1, 1)))
+        .containsExactly(fixture.contentsByFileId.get(fileId)[1]);
+    holders.subList(1, 3).forEach(Node::start);
+    fixture.waitUntilConverted();
+    fixture.assertContents();
+  }
+
+  /** Repair verifies only page checksums, so it replaces the absent replicas with wrong copies. */
+  @Test
+  @Tag("expected-failure")
+  void keepsCorrectReplicasWhileOnlyUnmarkedDifferingOneIsAvailable() throws IOException {
+    var smallFixture = new ShardFixture(1, 6);
+    long fileId = smallFixture.writeFile(FILE_LENGTH);
+    byte[] content = smallFixture.contentsByFileId.get(fileId);
+    List<Node> holders = smallFixture.cluster.getReplicaNodes(smallFixture.client, fileId);
+    ShardFixture.invertFirstByte(holders.getFirst(), fileId);
+    holders.subList(1, 3).forEach(node -> node.process.kill());
+
+    smallFixture.startMaster(createVerifyingSource(content), Feature.SUPPORTED_LEVEL);
+    smallFixture.cluster.runForSeconds(120);
+    holders.subList(1, 3).forEach(Node::start);
+    smallFixture.cluster.runForSeconds(120);
+
+    assertThat(holders.subList(1, 3)).allMatch(node -> node.findReplicaName(fileId).isEmpty());
+    assertThat(smallFixture.cluster.await(smallFixture.client.files().read(fileId, 0, 1)))
+        .containsExactly((byte) ~content[0]);
+  }
+
+  @Test
   void marksNoReplicaAsDamagedUnlessAnotherPassesItsChecksums() throws IOException {
     long fileId = fixture.writeFile(FILE_LENGTH);
     ShardFixture.invertFirstByte(
