@@ -37,6 +37,12 @@ public interface ReadContext {
   void requireCurrentRows();
 
   /**
+   * Sets the index of the next read, which is initially 0. Reads of a row with the same index share
+   * the result of a costly filter, so a read at another cluster time needs its own index.
+   */
+  void setReadIndex(int readIndex);
+
+  /**
    * Lets reads take decoded blocks and pages from {@code arrays}. Results are then valid only as
    * long as those.
    */

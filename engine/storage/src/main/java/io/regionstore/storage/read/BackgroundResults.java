@@ -21,7 +21,7 @@ public final class BackgroundResults {
   /** {@code output} is not encoded yet, because its encoding can be far larger than the row. */
   public record FilteredRow(FilterRow input, CompletableFuture<List<FilterRow.Cell>> output) {}
 
-  /** An update can read its row at several cluster times, each with its own {@code readIndex}. */
+  /** A request can read a row at several cluster times, each with its own {@code readIndex}. */
   public record ReadKey(ByteBuffer rowKey, int readIndex) {}
 
   public final Map<FilterExpression, CompletableFuture<FilterProgram>> compilations =

@@ -73,6 +73,11 @@ public final class RequestContext implements ReadContext {
   }
 
   @Override
+  public void setReadIndex(int readIndex) {
+    nextReadIndex = readIndex;
+  }
+
+  @Override
   public void setArrayScope(ArrayScope arrays) {
     this.arrays = arrays;
   }
@@ -160,9 +165,12 @@ public final class RequestContext implements ReadContext {
     return requiresCurrentRows;
   }
 
-  /** Numbers the filtered reads of an attempt that requires current rows. Otherwise returns 0. */
+  /**
+   * Numbers the filtered reads of an attempt that requires current rows. Otherwise returns the
+   * index of {@link #setReadIndex}.
+   */
   public int allocateReadIndex() {
-    return requiresCurrentRows ? nextReadIndex++ : 0;
+    return requiresCurrentRows ? nextReadIndex++ : nextReadIndex;
   }
 
   public boolean hasBackgroundResults() {

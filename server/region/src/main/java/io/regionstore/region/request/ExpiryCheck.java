@@ -36,11 +36,16 @@ final class ExpiryCheck {
       ClusterTimes times,
       ReadContext context) {
     byte[] cells = store.readRow(key, selection, schema, times.nowMicros(), context);
-    if (times.reportedLagMicros() > 0
-        && Retention.hasAgeLimit(schema)
-        && !Arrays.equals(
+    if (times.reportedLagMicros() > 0 && Retention.hasAgeLimit(schema)) {
+      context.setReadIndex(1);
+      try {
+        if (!Arrays.equals(
             cells, store.readRow(key, selection, schema, getReportedMicros(times), context))) {
-      throw times.createExpiredCellError("the row has");
+          throw times.createExpiredCellError("the row has");
+        }
+      } finally {
+        context.setReadIndex(0);
+      }
     }
     return cells;
   }

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.client.ChangeToken;
 import io.regionstore.client.Retention;
+import io.regionstore.client.RowFilter;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
+import io.regionstore.client.Selection;
 import io.regionstore.client.TableChange;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.Node.Role;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,6 +65,25 @@ class LaggingTimeTest extends ClockScenario {
 
     assertThat(script.await(get)).isEmpty();
     assertThat(script.await(count)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void getWithBackgroundFilterReturnsOnlyLiveCell(boolean isExpired) {
+    setRetention(isExpired ? AGE_LIMIT : Retention.keepFor(ABSENCE.multipliedBy(2)));
+    script.put("row", "ab".repeat(150_000));
+    startLag(Lag.SUSPEND_WITHOUT_MAJORITY);
+    script.simulation.runFor(Duration.ofSeconds(2));
+
+    var get =
+        script.table.get(
+            "row".getBytes(StandardCharsets.UTF_8),
+            Selection.NEWEST.withFilter(RowFilter.matchValue("(a|b|c|d)*a(a|b)(a|b)(a|b)")));
+    if (isExpired) {
+      endLag();
+    }
+
+    assertThat(script.await(get).isEmpty()).isEqualTo(isExpired);
   }
 
   @ParameterizedTest
