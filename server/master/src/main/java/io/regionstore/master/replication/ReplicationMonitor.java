@@ -153,7 +153,10 @@ public final class ReplicationMonitor {
             schema -> {
               reportedReplicas.put(
                   replicationId, new Observation(request.getStatus(), term.getNowNanos()));
-              return clock.exportSchema(schema);
+              return clock.exportSchema(schema).toBuilder()
+                  .setLifetimeExtensionsTimeMicros(
+                      clock.isSynchronized() ? clock.estimateTimeMicros() : 0)
+                  .build();
             });
   }
 
@@ -482,6 +485,7 @@ public final class ReplicationMonitor {
                 schema,
                 clock.importExtensions(schema.getLifetimeExtensionsList()),
                 clock.importExtensions(source.getLifetimeExtensionsList()),
+                source,
                 clock.estimateTimeMicros());
           }
         };

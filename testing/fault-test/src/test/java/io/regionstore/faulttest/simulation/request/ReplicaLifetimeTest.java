@@ -68,6 +68,31 @@ class ReplicaLifetimeTest extends ReplicationScenario {
     assertThat(target.get("row")).isEmpty();
   }
 
+  @Test
+  void correctedJumpOfSourceExtendsNoLifetime() {
+    createReplica();
+    putAfterBootOfSource(TRUE_OFFSET);
+
+    setClockOffsets(source, TRUE_OFFSET.plusSeconds(55));
+    setClockOffsets(source, TRUE_OFFSET);
+    assertThat(target.get("row")).contains("value");
+    simulation.runFor(MAX_AGE.minusSeconds(30));
+
+    assertThat(source.get("row")).isEmpty();
+    assertThat(target.get("row")).isEmpty();
+  }
+
+  @Test
+  void keepsLifetimeWhenSourceFallsBehindAgain() {
+    createReplica();
+    putAfterBootOfSource(Duration.ZERO);
+    setClockOffsets(source, TRUE_OFFSET);
+
+    setClockOffsets(source, Duration.ZERO);
+
+    assertThat(target.get("row")).contains("value");
+  }
+
   /** The replica receives the same as for a put with an old explicit timestamp. */
   @Test
   @Tag("expected-failure")
