@@ -81,6 +81,12 @@ final class BootClocks {
     }
   }
 
+  void discardReadings(String processName) {
+    samplesByClockId
+        .values()
+        .removeIf(sample -> sample.reading().getProcessName().equals(processName));
+  }
+
   /**
    * Returns whether half of the hosts have reported a reboot within a minute of {@code timeNanos}.
    */

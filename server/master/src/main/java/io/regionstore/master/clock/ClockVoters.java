@@ -11,6 +11,7 @@ import io.regionstore.master.store.MetadataState;
 import io.regionstore.master.store.MetadataStore;
 import io.regionstore.master.store.ServerRecord;
 import io.regionstore.master.term.MasterTerm;
+import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.HeartbeatResponse;
 import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.protocol.NodeRole;
@@ -120,12 +121,14 @@ public final class ClockVoters {
   }
 
   /**
-   * Returns how much of {@code maxMicros} a majority of the known hosts has run while this
-   * machine's monotonic clock has not. That part counts in no later call.
+   * Returns how much of {@code maxMicros} a majority of the known or of the responding hosts has
+   * run while this machine's monotonic clock has not. That part counts in no later call.
    */
   long consumePauseMicros(long maxMicros) {
     var pausesByHost = new HashMap<String, Long>();
+    var respondingHosts = new HashSet<String>();
     for (ClockVoter voter : state.getClockVoters()) {
+      findSample(voter, MAX_SAMPLE_AGE).ifPresent(_ -> respondingHosts.add(getHost(voter)));
       pausesByHost.merge(
           getHost(voter),
           Math.max(
@@ -133,18 +136,39 @@ public final class ClockVoters {
               pollPauses.getPauseMicros(voter.getName())),
           Math::max);
     }
-    long pauseMicros =
-        Math.clamp(
-            ClockBounds.computeMedian(
-                    pausesByHost.values().stream()
-                        .map(micros -> new ClockBounds(micros, micros))
-                        .toList())
-                .minOffsetMicros(),
-            0,
-            maxMicros);
+    long medianMicros = computeMedianMicros(pausesByHost.values());
+    pausesByHost.keySet().retainAll(respondingHosts);
+    if (!pausesByHost.isEmpty()) {
+      medianMicros = Math.max(medianMicros, computeMedianMicros(pausesByHost.values()));
+    }
+    long pauseMicros = Math.clamp(medianMicros, 0, maxMicros);
+    discardBootClocksBeforePause(pauseMicros);
     heartbeatPauses.subtractPause(pauseMicros);
     pollPauses.subtractPause(pauseMicros);
     return pauseMicros;
+  }
+
+  private static long computeMedianMicros(Collection<Long> pausesMicros) {
+    return ClockBounds.computeMedian(
+            pausesMicros.stream().map(micros -> new ClockBounds(micros, micros)).toList())
+        .minOffsetMicros();
+  }
+
+  /**
+   * Polls again the boot clocks whose readings omit {@code pauseMicros}. Cluster time includes that
+   * pause, so the next term would count it again as a downtime.
+   */
+  private void discardBootClocksBeforePause(long pauseMicros) {
+    if (!ClusterTimes.isStep(pauseMicros)) {
+      return;
+    }
+    for (ClockVoter voter : state.getClockVoters()) {
+      long omittedMicros = pauseMicros - pollPauses.getPauseMicros(voter.getName());
+      if (ClusterTimes.filterForwardStep(omittedMicros) > 0) {
+        bootClocks.discardReadings(voter.getName());
+        pollNanosByName.remove(voter.getName());
+      }
+    }
   }
 
   /** Bounds the median clock of all known hosts, whatever the unresponsive ones would report. */

@@ -275,7 +275,7 @@ public final class ClusterClock {
         .build();
   }
 
-  /** Returns how far a server's time may be behind under every table's age limits. */
+  /** Returns how far a server's time may be behind under every table's age limits and stream. */
   public long getLagToleranceMicros() {
     return lagToleranceMicros;
   }

@@ -11,7 +11,8 @@ import java.util.concurrent.CompletableFuture;
  * then keeps its incarnation, and counts as unreachable until it responds.
  *
  * <p>A paused machine's clocks omit the pause, so such a server would resume with a time that is
- * behind by its silence. The verdict therefore applies once that matters to an age limit.
+ * behind by its silence. The verdict therefore applies once that matters to an age limit or a
+ * change stream.
  */
 final class FenceGate {
   /** When a partition heals, the other servers get this long to follow the first that responds. */

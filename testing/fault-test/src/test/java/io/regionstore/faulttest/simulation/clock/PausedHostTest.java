@@ -1,15 +1,18 @@
 package io.regionstore.faulttest.simulation.clock;
 
 import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
+import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.client.Retention;
+import io.regionstore.client.TableChange;
 import io.regionstore.coordination.WallClockService;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.Node.Role;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.simulation.NetworkRule;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
@@ -24,6 +27,43 @@ class PausedHostTest extends ClockScenario {
   @Test
   void pausedRegionServersBackdateNoPut() {
     setRetention(SHORT_AGE_LIMIT);
+
+    putAfterPauseOfRegionServers();
+
+    assertThat(script.get("row")).contains("value");
+  }
+
+  @Test
+  void pausedRegionServersBackdateNoChange() {
+    script.await(
+        script.admin.alterTable(
+            TABLE, List.of(new TableChange.SetChangeRetention(Duration.ofDays(1)))));
+    var token = script.await(script.table.getLatestChangeToken(new byte[0], new byte[0]));
+    long resumeMicros = getWallClockMicros() + PAUSE.toNanos() / 1_000;
+
+    putAfterPauseOfRegionServers();
+
+    var reader = script.table.newChangeReader(token);
+    var positions = new ArrayList<Long>();
+    for (int batchIndex = 0; batchIndex < 10 && positions.size() < 2; batchIndex++) {
+      script.await(reader.readNextBatch()).changes().forEach(it -> positions.add(it.position()));
+    }
+    assertThat(positions).hasSize(2).anyMatch(position -> position >= resumeMicros);
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void timestampIsBehindAfterPauseWithoutChangeStream() {
+    long resumeMicros = getWallClockMicros() + PAUSE.toNanos() / 1_000;
+
+    putAfterPauseOfRegionServers();
+
+    assertThat(script.await(script.table.get("row")).orElseThrow().getCells())
+        .singleElement()
+        .matches(cell -> cell.timestampMicros() < resumeMicros - 30_000_000);
+  }
+
+  private void putAfterPauseOfRegionServers() {
     script.put("other", "value");
     List<Node> servers = script.cluster.getNodes(Role.REGION_SERVER);
     NetworkRule rule =
@@ -39,7 +79,6 @@ class PausedHostTest extends ClockScenario {
     stepClocks(Duration.ZERO);
 
     script.await(put);
-    assertThat(script.get("row")).contains("value");
   }
 
   /** No clock of these servers counts the pause, and nobody fences them. */
@@ -83,15 +122,87 @@ class PausedHostTest extends ClockScenario {
 
   @Test
   void pauseOfMasterExtendsNoLifetime() {
-    setRetention(SHORT_AGE_LIMIT);
-    restartCluster(Duration.ZERO);
-    Node master = stopStandby();
-    script.put("row", "expired");
+    Node master = putAfterUnconfirmedReboot();
 
     pauseMachines(List.of(master));
     stepClocks(Duration.ZERO);
 
     assertThat(script.get("row")).isEmpty();
+  }
+
+  @Test
+  void pauseOfMasterExtendsNoLifetimeWhileHostsAreOff() {
+    Node master = putAfterUnconfirmedReboot();
+    addHostsUntilServersAreHalf().forEach(node -> node.getProcess().kill());
+    script.simulation.runFor(Duration.ofSeconds(10));
+
+    pauseMachines(List.of(master));
+    stepClocks(Duration.ZERO);
+
+    assertThat(script.get("row")).isEmpty();
+  }
+
+  /** Only the extension keeps the puts between the resume and the step. */
+  @Test
+  @Tag("expected-failure")
+  void putExpiresLateWhenHalfOfHostsPause() {
+    Node master = putAfterUnconfirmedReboot();
+    var pausedNodes = new ArrayList<>(addHostsUntilServersAreHalf());
+    pausedNodes.add(master);
+
+    pauseMachines(pausedNodes);
+    stepClocks(Duration.ZERO);
+
+    assertThat(script.get("row")).contains("expired");
+  }
+
+  /** Returns the only master that runs. */
+  private Node putAfterUnconfirmedReboot() {
+    setRetention(SHORT_AGE_LIMIT);
+    restartCluster(Duration.ZERO);
+    Node master = stopStandby();
+    script.put("row", "expired");
+    return master;
+  }
+
+  /** Adds and returns hosts, so that the earlier file and region servers are half of the voters. */
+  private List<Node> addHostsUntilServersAreHalf() {
+    script.simulation.runFor(Duration.ofSeconds(2));
+    int masterCount =
+        1 + script.await(script.admin.getClockStatus()).unresponsiveProcessNames().size();
+    int serverCount =
+        script.cluster.getNodes(Role.FILE_SERVER).size()
+            + script.cluster.getNodes(Role.REGION_SERVER).size();
+    var addedNodes = new ArrayList<Node>();
+    while (masterCount + addedNodes.size() < serverCount) {
+      script.cluster.addNode(Role.REGION_SERVER);
+      addedNodes.add(script.cluster.getNodes(Role.REGION_SERVER).getLast());
+    }
+    script.simulation.runFor(Duration.ofSeconds(5));
+    return addedNodes;
+  }
+
+  @Test
+  void restartAfterPauseOfMasterCountsPauseOnce() {
+    // Most hosts have only a region server, whose boot clock is polled every 20 s.
+    List.copyOf(script.cluster.getNodes()).forEach(_ -> script.cluster.addNode(Role.REGION_SERVER));
+    script.simulation.runFor(Duration.ofSeconds(5));
+    Node master = stopStandby();
+    restartMaster(master);
+    pauseMachines(List.of(master));
+    master.setClockOffset(Duration.ZERO);
+    script.simulation.runFor(Duration.ofSeconds(3));
+
+    restartMaster(master);
+
+    assertThat(assignTimestamp(script.table)).isLessThan(getWallClockMicros() + 1_000_000);
+    assertThat(script.await(script.admin.getClockStatus()).isConfirmed()).isTrue();
+  }
+
+  private void restartMaster(Node master) {
+    master.getProcess().kill();
+    master.start();
+    script.simulation.runFor(Duration.ofSeconds(8));
   }
 
   @Test
