@@ -77,6 +77,13 @@ final class PrivilegedSpace {
         && capacityBytes - freeBytes >= heldBytes;
   }
 
+  /**
+   * Returns whether the disk is full, and root uses {@code byteCount} or more of the area. Blocks.
+   */
+  boolean hasDeficitOf(long byteCount) throws IOException {
+    return disk.getFreeBytes() == 0 && capacityBytes - disk.getPrivilegedFreeBytes() >= byteCount;
+  }
+
   private void writeCapacity() throws IOException {
     try (Disk.DiskFile file = disk.openFile(ReservingDisk.FILE_NAME)) {
       new ReplicaPages(disk, file, PAGE_FILE_ID).syncSummary(new Extent(capacityBytes, 0, false));

@@ -127,7 +127,8 @@ public final class ReservingDisk implements Disk {
     }
     privilegedSpace.measureCapacity();
     privilegedSpace.synchronizeCapacity(heldBytes);
-    isReleaseIneffective = isReleaseIneffective && privilegedSpace.wouldAbsorbRelease(heldBytes, 0);
+    // Root may have taken the released blocks that were the evidence, so it is not required again.
+    isReleaseIneffective = isReleaseIneffective && privilegedSpace.hasDeficitOf(heldBytes);
   }
 
   /** Brings the file to its full size, as far as that leaves free space. Blocks. */
