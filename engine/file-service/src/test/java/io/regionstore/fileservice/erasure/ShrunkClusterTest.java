@@ -171,6 +171,21 @@ class ShrunkClusterTest {
     fixture.assertContents();
   }
 
+  /** Repair fills the disks although most files cannot regain their redundancy. */
+  @Test
+  @Tag("expected-failure")
+  void keepsQuarterFreeWhileFourOfEightServersAreDead() {
+    List<Node> remainingNodes = killServersAmongEight(4, 50);
+
+    fixture.waitUntil(
+        () ->
+            remainingNodes.stream()
+                .anyMatch(node -> node.disk.getFreeBytes() < node.disk.getUsedBytes() / 3));
+
+    assertThat(isHealthy()).isFalse();
+    fixture.assertContents();
+  }
+
   /** After a declaration, the same disks suffice for all files. */
   @Test
   @Tag("expected-failure")
