@@ -277,6 +277,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A corrected step back rejects increments of expired counters](bugs/corrected-step-back-rejects-increments.md)
 - [A corrupt last commit of the journal passed as a torn write](bugs/corrupt-last-commit-passes-as-torn.md)
 - [A conditional write with a costly filter times out while its row is being written](bugs/costly-condition-starves-on-busy-row.md)
+- [Without a clock majority, a get with a costly filter returns an expired cell](bugs/costly-filter-returns-expired-cell.md)
 - [A declaration during another coordinator's copy left no quorum](bugs/declaration-during-copy-leaves-no-quorum.md)
 - [A delayed `DropRowRange` deleted rows that were written after its repetition](bugs/delayed-gateway-call-deletes-later-writes.md)
 - [A delayed prune deleted the files of a later, verified backup](bugs/delayed-prune-deletes-files-of-later-backup.md)
@@ -284,6 +285,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A denied undrop, clone or snapshot drop said that the snapshot did not exist](bugs/denial-reported-as-missing-snapshot.md)
 - [A deposed master fences every healthy region server](bugs/deposed-master-fences-healthy-servers.md)
 - [A deposed server's lookup makes valid writes fail as invalid](bugs/deposed-server-lookup-reports-existing-family-as-unknown.md)
+- [A derived record kept reads on a corrupt replica until the quorum returned](bugs/derived-record-keeps-reads-on-a-corrupt-replica.md)
 - [A replica that differs under valid page checksums is never replaced](bugs/differing-replica-is-never-replaced.md)
 - [A discarded stream stays on the disks if the stream is enabled again at once](bugs/discarded-stream-stays-after-reenabling.md)
 - [A diverged leader replaced the data of the other coordinators](bugs/diverged-coordinator-keeps-its-data.md)
@@ -373,6 +375,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A master whose large packets reach no region server keeps its term](bugs/master-keeps-term-behind-mtu-black-hole.md)
 - [A master without region servers keeps its term beside an unregistered one](bugs/master-keeps-term-beside-unregistered-server.md)
 - [A master keeps its term although its only region server cannot write](bugs/master-keeps-term-with-only-a-stalled-server.md)
+- [A pause of the master extends lifetimes while another host is off](bugs/master-pause-extends-lifetimes-while-host-is-off.md)
 - [A working master resigned for a standby with the same partition](bugs/master-resigns-for-partitioned-standby.md)
 - [The restart of a partitioned standby made the working master resign](bugs/master-resigns-for-starting-standby.md)
 - [Time that some clock has measured becomes a lifetime extension](bugs/measured-pause-extends-lifetimes.md)
@@ -400,6 +403,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [One absent ZooKeeper record deleted replicas, logs and files](bugs/one-absent-record-deletes-data.md)
 - [One host's boot clock moves all timestamps](bugs/one-boot-clock-moves-timestamps.md)
 - [Oversized regions of one row stop all splits by size on their shard](bugs/one-row-regions-starve-splits.md)
+- [An undeclared outage of four of eight servers fills the other disks](bugs/outage-of-four-servers-fills-the-other-disks.md)
 - [An outage of two file servers filled the other disks](bugs/outage-of-two-servers-fills-the-other-disks.md)
 - [A split stalls for over 2 s although every role has its quorum](bugs/overlapping-faults-prolong-failure-detection.md)
 - [One oversized administrative request killed both masters](bugs/oversized-request-kills-masters.md)
@@ -411,6 +415,8 @@ One entry per bug: its trigger, its cause and the fix.
 - [Partitioned masters depose each other, never resign, or fence every server](bugs/partitioned-masters-depose-each-other-and-fence-all-servers.md)
 - [A pattern with alternation selected the wrong rows](bugs/pattern-alternation-selects-wrong-rows.md)
 - [After a pause, the next master waits for file servers that were already down](bugs/pause-blocks-next-master.md)
+- [A master that is cut off fences all region servers after its own pause](bugs/paused-cut-off-master-fences-all-servers.md)
+- [A region server backdates changes after a pause of its virtual machine](bugs/paused-region-server-backdates-changes.md)
 - [A region server backdates puts after a pause of its virtual machine](bugs/paused-region-server-backdates-puts.md)
 - [A planned switch loses writes after a corrected clock jump](bugs/planned-switch-loses-writes-after-clock-jump.md)
 - [A reader's lock file with mode 0600 blocks `prune`](bugs/private-reader-lock-blocks-prune.md)
@@ -443,6 +449,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A refused clone or undrop has taken effect](bugs/refused-clone-takes-effect.md)
 - [A file server behind a rejecting firewall gets no relay](bugs/refused-file-server-gets-no-relay.md)
 - [A refused promotion leaves the replica stopped](bugs/refused-promotion-stops-replica.md)
+- [A region never moves to its files if the racks' region servers are partitioned too](bugs/region-never-moves-across-partitioned-racks.md)
 - [A region stays on a server that reaches no copy of its files](bugs/region-stays-in-rack-without-its-files.md)
 - [Batches that the gateway rejects keep their streams and exhaust the Java client's memory](bugs/rejected-batches-retain-client-memory.md)
 - [On full disks, a rejected drain led to a takeover that exhausted the reserve](bugs/rejected-drain-exhausts-reserve.md)
@@ -450,6 +457,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [The remedy for a refused snapshot could erase the only intact coordinator](bugs/remedy-erases-the-intact-coordinator.md)
 - [A removed authority's server connections kept every right](bugs/removed-authority-keeps-server-connections.md)
 - [Removing a line from the host list made intact disks count as lost](bugs/renamed-file-servers-lose-intact-disks.md)
+- [Repair replaced two correct replicas with copies of a wrong one](bugs/repair-spreads-a-differing-replica.md)
 - [When a corrected clock error recurs, an increment overwrites a live counter](bugs/repeated-clock-error-overwrites-counter.md)
 - [A repeated load applied twice, and undid later writes](bugs/repeated-load-applies-twice.md)
 - [A retried prune reported that it had removed nothing](bugs/repeated-prune-reports-no-removed-backup.md)
@@ -458,6 +466,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A backup that replaces copies fails a running restore](bugs/replaced-copies-fail-running-restore.md)
 - [A replacement coordinator waited for a connection of its dead predecessor](bugs/replacement-waits-for-dead-connection.md)
 - [The replay of large log entries exhausted the heap at every restart](bugs/replay-of-large-entries.md)
+- [A replica keeps the extension of a jump that its source has undone](bugs/replica-keeps-extension-of-corrected-jump.md)
 - [`lag_ms` is too low during a catch-up](bugs/replica-lag-is-too-low.md)
 - [A replica misses a relaxation that was reverted](bugs/replica-misses-reverted-relaxation.md)
 - [On a slow link, a replica's copy never ends](bugs/replica-never-finishes-copy-on-slow-link.md)
@@ -465,6 +474,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A copy omits the cells that an unconfirmed clock jump hides](bugs/replica-omits-cells-hidden-by-unconfirmed-time.md)
 - [A client reads and overwrites a table of another cluster](bugs/request-reaches-another-cluster.md)
 - [A requested split at an existing boundary was merged away](bugs/requested-split-at-existing-boundary-is-merged.md)
+- [A restart soon after a pause of the master dates puts ahead](bugs/restart-after-master-pause-sets-time-ahead.md)
 - [A plain restart expires the cells of a restored table](bugs/restart-expires-restored-cells.md)
 - [On nearly full disks, a region server's restart stopped the reads of all its tables](bugs/restart-on-full-disks-stops-reads.md)
 - [After a downtime, a restarted region server rejects increments of later counters](bugs/restarted-server-rejects-increments.md)
@@ -491,6 +501,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [After a growth, two copies of the rights counted as a majority](bugs/revocation-misses-coordinators-after-growth.md)
 - [A revoked client kept its access through a paused or cut-off process](bugs/revoked-client-keeps-access.md)
 - [A revoked client read the console's row keys without a quorum](bugs/revoked-client-reads-console-without-quorum.md)
+- [A root program that kept writing took the whole reserve, and purges hung](bugs/root-writer-drains-the-reserve.md)
 - [A lowered row size limit rejects a time-range delete](bugs/row-limit-rejects-time-range-delete.md)
 - [After a restart and a rule change, absent rows reject increments](bugs/rule-change-after-restart-blocks-increments.md)
 - [A rule change after an upgrade from 0.1.0 rejects increments of expired counters](bugs/rule-change-after-upgrade-rejects-increments.md)
@@ -569,6 +580,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A table's administrator cannot drop its replication](bugs/table-admin-cannot-drop-replication.md)
 - [A table id repeats after a return to a copy of the directories](bugs/table-id-repeats-after-rollback.md)
 - [A table with a boundary of 4,097 bytes cannot be replicated](bugs/table-with-long-boundary-cannot-be-replicated.md)
+- [A takeover leaves regions offline in a rack that cannot read the log](bugs/takeover-leaves-regions-offline-in-other-rack.md)
 - [A server compacts under an old schema, and deletes rows that a relaxed age limit keeps](bugs/takeover-under-stale-schema-deletes-rows.md)
 - [After a master failover, the takeover waited for a cluster that was not starting](bugs/takeover-waits-after-master-failover.md)
 - [The tarball lacked the upgrade steps](bugs/tarball-lacks-changelog.md)

@@ -15,7 +15,7 @@ A cluster with three region servers ran `bench fleet --rate 15000 --vehicles 150
 
 Neither run fenced a server, probably because the lasting overload had raised the timeouts. So they show the cause, and not the verdict.
 
-**Cost.** Not measured again. At 80,000 rows/s, [an earlier change](../decisions/background-pacing.md) from 5 to 12, together with a smaller heap, had lowered the write p99 from 16 to 12 ms.
+**Cost.** None showed in [short runs](../measurements/cost-of-fixes-after-0.4.md#with-the-later-fixes) at 280,000 rows/s. At 80,000 rows/s, [an earlier change](../decisions/background-pacing.md) from 5 to 12, together with a smaller heap, had lowered the write p99 from 16 to 12 ms.
 
 **Rejected.** A longer least timeout. A long safepoint looks like a paused machine, whose regions must serve again within 500 ms.
 

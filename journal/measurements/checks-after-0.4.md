@@ -20,6 +20,7 @@ These come from reading the code. None was reproduced.
 ### Backups, replication and loads
 
 - A region server of 0.4.0 discards the summary of earlier loads first, so a load from before the end of a rolling upgrade can apply twice. The changelog's checklist has the avoidance.
+- A restore's clone and `createReplica` send no drop count.
 - A resumed import that also retries a file can count earlier rows as its own, in its report.
 - A confirmed time that is behind lowers a stream's start for good, so a consumer can then start before the stream without an error.
 - Range deletes locked their keys for 2 to 3 s without an outage, and twice for over a minute in a restart on overloaded CPUs. That was seen, but not traced.
@@ -27,6 +28,7 @@ These come from reading the code. None was reproduced.
 
 ### Clocks
 
+- A promotion or backup during a wrong jump of the source's clocks keeps that lifetime extension.
 - A region server that starts within about 200 ms of its master's resume gets that master's stale time.
 - Once, `clock status` found no active master for 30 s after a pause, and once a master refused connections after one. Neither log was kept.
 
@@ -34,7 +36,11 @@ These come from reading the code. None was reproduced.
 
 - After a temporary blank mount over an intact disk, a file server restarted on the blank one, and stayed failed after its removal until another restart. That was seen once.
 - A joining file server is listed as `full`, and `check` does not name it.
-- A read that fails a block checksum tries no other replica.
+- A read that fails a block checksum tries no other replica. Without a quorum and a cached record, a corrupt leftover replica hides intact shards, and a log replay can take that for permanent.
+- A wrong replica on a file server of 0.4.0 cannot be marked, so each conversion builds and deletes all shards.
+- Small replay spills took a disk that a coordinator shares to 0 free bytes. No coordinator failed within 60 s.
+- Once, a paused region server refused connections afterwards, with `master.failure-timeout=300s`. Its log was not kept.
+- The probe of the coordinators' ports has not run with TLS, or beside processes of 0.4.0. Their client ports are not probed.
 - While one master runs 0.4.0, the two may rewrite the list of nodes once a second each.
 
 ### Clients and the gateway

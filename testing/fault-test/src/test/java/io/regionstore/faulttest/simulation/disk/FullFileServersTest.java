@@ -388,7 +388,7 @@ class FullFileServersTest {
       assertThat(script.get("first")).contains("value");
     }
 
-    assertPurgeFreesLog();
+    assertPurgeFreesLog(/* otherRowCount= */ 1);
   }
 
   @Test
@@ -399,7 +399,8 @@ class FullFileServersTest {
         script.createClient().getAsyncTable("other").put("second", FAMILY, "q", createValue(15)));
     runWithoutFreeSpace(Duration.ofSeconds(5));
 
-    assertThatThrownBy(this::assertPurgeFreesLog).hasMessageContaining("unfreed bytes");
+    assertThatThrownBy(() -> assertPurgeFreesLog(/* otherRowCount= */ 2))
+        .hasMessageContaining("unfreed bytes");
     assertThat(script.cluster.getNodes(Node.Role.FILE_SERVER))
         .allSatisfy(
             node -> assertThat(node.getDisk().getSizeBytes("reserve")).isGreaterThan(3L << 20));
@@ -416,7 +417,7 @@ class FullFileServersTest {
       assertThat(script.get("first")).contains("value");
     }
 
-    assertPurgeFreesLog();
+    assertPurgeFreesLog(/* otherRowCount= */ 1);
   }
 
   @Test
@@ -842,12 +843,12 @@ class FullFileServersTest {
     return servers.getFirst();
   }
 
-  private void assertPurgeFreesLog() {
+  private void assertPurgeFreesLog(int otherRowCount) {
     assertCheckAndPurgeSucceed();
     // A log's rows are flushed after 4 minutes at the latest.
     script.simulation.runFor(Duration.ofSeconds(270));
 
-    assertThat(script.scanValues("other")).startsWith("value");
+    assertThat(script.scanValues("other")).startsWith("value").hasSize(otherRowCount);
     for (Node node : script.cluster.getNodes(Node.Role.FILE_SERVER)) {
       assertThat(node.getDisk().getUsedBytes() - node.getDisk().getSizeBytes("reserve"))
           .as("unfreed bytes")
