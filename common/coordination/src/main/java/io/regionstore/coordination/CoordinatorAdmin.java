@@ -44,6 +44,10 @@ public final class CoordinatorAdmin {
           MemberRequest.parser(),
           PortProbeResponse.parser());
 
+  /** Makes a follower listen on its quorum port for a probe. Release 0.4.0 lacks this method. */
+  public static final RpcMethod<Empty, Empty> OPEN_QUORUM_PORT =
+      RpcMethod.ofProtobuf(405, "OpenQuorumPort", TrafficClass.CONTROL, Empty.parser(), Empty.parser());
+
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
 
   /** The timeout of a call between members, one of which precedes a validation's response. */

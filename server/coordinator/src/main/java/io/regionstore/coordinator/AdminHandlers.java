@@ -21,6 +21,7 @@ record AdminHandlers(
         CoordinatorAdmin.GET_REPORT, _ -> CompletableFuture.completedFuture(reportSupplier.get()));
     transport.serve(
         CoordinatorAdmin.PROBE_PEER_PORTS, request -> portProbe.probePorts(getPeerIndex(request)));
+    transport.serve(CoordinatorAdmin.OPEN_QUORUM_PORT, _ -> portProbe.openQuorumPort());
     transport.serve(
         CoordinatorAdmin.VALIDATE_DECLARATION,
         request -> validateDeclaration(getPeerIndex(request)));

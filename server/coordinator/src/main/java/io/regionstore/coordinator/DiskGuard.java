@@ -128,7 +128,7 @@ final class DiskGuard {
     this.monitor = monitor;
     this.isPinningEnabled = isPinningEnabled;
     var portProbe =
-        new PeerPortProbe(environment.getEventLoop(), ensemble, zooKeeper::findLeaderIndex);
+        new PeerPortProbe(environment.getEventLoop(), transport, zooKeeper);
     new AdminHandlers(ensemble, diskEpochs, peers, portProbe)
         .serveMethods(transport, this::buildReport);
   }

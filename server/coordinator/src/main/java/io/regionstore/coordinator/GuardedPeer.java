@@ -59,6 +59,7 @@ final class GuardedPeer extends QuorumPeer {
   private final Supplier<DiskTask> snapshotCheckFactory;
   private volatile DiskTask snapshotCheck;
   private final Object shutdownLock = new Object();
+  private final QuorumPortListener quorumPortListener = new QuorumPortListener();
   private boolean isShutDown;
   private volatile @Nullable InetSocketAddress quorumListenAddress;
   private volatile @Nullable InetSocketAddress electionListenAddress;
@@ -135,6 +136,12 @@ final class GuardedPeer extends QuorumPeer {
   public MultipleAddresses getQuorumAddress() {
     InetSocketAddress address = quorumListenAddress;
     return address == null ? super.getQuorumAddress() : new MultipleAddresses(address);
+  }
+
+  /** Makes a follower listen on its quorum port until the result runs. */
+  Runnable openQuorumPort() {
+    quorumPortListener.acquirePort(getQuorumAddress().getOne());
+    return quorumPortListener::releasePort;
   }
 
   /** The listener binds the result. Other threads send it to peers, which connect back to it. */
@@ -376,6 +383,7 @@ final class GuardedPeer extends QuorumPeer {
   public void shutdown() {
     synchronized (shutdownLock) {
       if (!isShutDown) {
+        quorumPortListener.setFollowing(false);
         Optional.ofNullable(getElectionAlg()).ifPresent(Election::shutdown);
         super.shutdown();
         isShutDown = true;
@@ -461,6 +469,7 @@ final class GuardedPeer extends QuorumPeer {
    */
   @Override
   protected synchronized void setFollower(@Nullable Follower newFollower) {
+    quorumPortListener.setFollowing(newFollower != null);
     fence.removeConnection(this);
     snapshotCheck = snapshotCheckFactory.get();
     if (newFollower == null && getSyncMode() == SyncMode.TRUNC) {

@@ -1,5 +1,11 @@
 package io.regionstore.coordinator;
 
+import io.regionstore.runtime.StoreException;
+import io.regionstore.runtime.ErrorCode;
+import java.time.Duration;
+import io.regionstore.rpc.Transport;
+import com.google.protobuf.Empty;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.regionstore.coordination.CoordinatorAdmin;
 import io.regionstore.coordination.CoordinatorMessages.PortProbeResponse;
 import io.regionstore.rpc.Address;
@@ -29,41 +35,70 @@ final class PeerPortProbe {
     UNREACHABLE
   }
 
+  /** Together with a connection attempt, it is below {@link CoordinatorAdmin#REQUEST_TIMEOUT}. */
+  private static final Duration OPEN_TIMEOUT = Duration.ofMillis(1500);
+
   private final EventLoop loop;
+  private final Transport transport;
+  private final EmbeddedZooKeeper zooKeeper;
   private final Ensemble ensemble;
-  private final Supplier<Optional<Integer>> leaderIndexSupplier;
 
   /** Concurrent requests share one connection attempt. */
   private final Map<Address, CompletableFuture<Outcome>> attemptsByAddress = new HashMap<>();
 
-  PeerPortProbe(
-      EventLoop loop, Ensemble ensemble, Supplier<Optional<Integer>> leaderIndexSupplier) {
+  PeerPortProbe(EventLoop loop, Transport transport, EmbeddedZooKeeper zooKeeper) {
     this.loop = loop;
-    this.ensemble = ensemble;
-    this.leaderIndexSupplier = leaderIndexSupplier;
+    this.transport = transport;
+    this.zooKeeper = zooKeeper;
+    ensemble = zooKeeper.getEnsemble();
   }
 
   CompletableFuture<PortProbeResponse> probePorts(int peerIndex) {
-    Address quorumAddress = ensemble.getQuorumAddress(peerIndex);
     Address electionAddress = ensemble.getElectionAddress(peerIndex);
+    return reachesQuorumPort(peerIndex)
+        .thenCombine(
+            startAttempt(electionAddress),
+            (reachesQuorumPort, electionOutcome) -> {
+              var response = PortProbeResponse.newBuilder();
+              if (!reachesQuorumPort) {
+                response.addUnreachablePorts(ensemble.getQuorumAddress(peerIndex).port());
+              }
+              if (electionOutcome != Outcome.CONNECTED) {
+                response.addUnreachablePorts(electionAddress.port());
+              }
+              return response.build();
+            });
+  }
+
+  /** Prepares this member for a peer's probe. Fails if another program has the port. */
+  CompletableFuture<Empty> openQuorumPort() {
+    zooKeeper
+        .findServingPeer()
+        .map(GuardedPeer::openQuorumPort)
+        .ifPresent(release -> loop.schedule(CoordinatorAdmin.REQUEST_TIMEOUT, release));
+    return completedFuture(Empty.getDefaultInstance());
+  }
+
+  private CompletableFuture<Boolean> reachesQuorumPort(int peerIndex) {
     // This member is connected to its leader, which would take a probe for another follower.
-    CompletableFuture<Outcome> quorumAttempt =
-        leaderIndexSupplier.get().equals(Optional.of(peerIndex))
-            ? CompletableFuture.completedFuture(Outcome.CONNECTED)
-            : startAttempt(quorumAddress);
-    return quorumAttempt.thenCombine(
-        startAttempt(electionAddress),
-        (quorumOutcome, electionOutcome) -> {
-          var response = PortProbeResponse.newBuilder();
-          // Only a leader listens on its quorum port, so a follower's host refuses the connection.
-          if (quorumOutcome == Outcome.UNREACHABLE) {
-            response.addUnreachablePorts(quorumAddress.port());
-          }
-          if (electionOutcome != Outcome.CONNECTED) {
-            response.addUnreachablePorts(electionAddress.port());
-          }
-          return response.build();
-        });
+    if (zooKeeper.findLeaderIndex().equals(Optional.of(peerIndex))) {
+      return completedFuture(true);
+    }
+    Address address = ensemble.getQuorumAddress(peerIndex);
+    return transport
+        .call(
+            ensemble.getTransportAddress(peerIndex),
+            CoordinatorAdmin.OPEN_QUORUM_PORT,
+            Empty.getDefaultInstance(),
+            OPEN_TIMEOUT)
+        .thenCompose(_ -> startAttempt(address))
+        .thenApply(outcome -> outcome == Outcome.CONNECTED)
+        .exceptionallyCompose(
+            failure ->
+                // A follower of 0.4.0 lacks the method, so its host refuses the connection.
+                StoreException.getCode(failure) == ErrorCode.UNAVAILABLE
+                    ? startAttempt(address).thenApply(outcome -> outcome != Outcome.UNREACHABLE)
+                    : completedFuture(false));
   }
 
   private CompletableFuture<Outcome> startAttempt(Address address) {

@@ -1,5 +1,8 @@
 package io.regionstore.coordinator;
 
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.coordination.CoordinatorAdmin;
@@ -34,11 +37,42 @@ class PeerPortProbeTest extends EnsembleFixture {
     assertThat(probeStoppedFollower()).contains(2);
   }
 
-  /** A firewall's refusal on the quorum port equals that of a host without a listener. */
+  /** The peer confirms a listener that does not exist, as if a firewall were in front of it. */
   @Test
-  @Tag("expected-failure")
   void reportsQuorumPortThatRefusesConnections() {
-    assertThat(probeStoppedFollower()).doesNotContain(1);
+    formEnsemble();
+    int leaderIndex = ensemble.findLeader();
+    int followerIndex = (leaderIndex + 1) % 3;
+    ensemble.stopMembers(followerIndex);
+    Address address = ensemble.getAddresses().get(followerIndex);
+
+    ensemble.runResponder(followerIndex, CoordinatorAdmin.OPEN_QUORUM_PORT, CompletableFuture::completedFuture,
+        () -> assertThat(listUnreachablePorts(leaderIndex, followerIndex)).contains(address.port() + 1));
+  }
+
+  @Test
+  void acceptsRefusalOfPeerOfEarlierRelease() {
+    formEnsemble();
+    int leaderIndex = ensemble.findLeader();
+    int followerIndex = (leaderIndex + 1) % 3;
+    ensemble.stopMembers(followerIndex);
+    Address address = ensemble.getAddresses().get(followerIndex);
+
+    ensemble.runStatusResponder(followerIndex, _ -> new CompletableFuture<>(),
+        () -> assertThat(listUnreachablePorts(leaderIndex, followerIndex)).containsExactly(address.port() + 2));
+  }
+
+  @Test
+  void reportsQuorumPortThatAnotherProgramHolds() throws IOException {
+    formEnsemble();
+    int leaderIndex = ensemble.findLeader();
+    int followerIndex = (leaderIndex + 1) % 3;
+    Address address = ensemble.getAddresses().get(followerIndex);
+
+    try (var socket = new ServerSocket(address.port() + 1, 1, InetAddress.getByName(address.host()))) {
+      assertThat(listUnreachablePorts(leaderIndex, followerIndex))
+          .containsExactly(socket.getLocalPort());
+    }
   }
 
   /** Returns the offsets of the unreachable ports from the follower's client port. */

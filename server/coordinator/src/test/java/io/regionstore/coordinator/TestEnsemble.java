@@ -1,5 +1,6 @@
 package io.regionstore.coordinator;
 
+import io.regionstore.rpc.RpcMethod;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -190,8 +191,14 @@ final class TestEnsemble implements AutoCloseable {
   /** Runs {@code action} while {@code handler} responds to the stopped member's exchanges. */
   void runStatusResponder(
       int index, Function<MemberStatus, CompletableFuture<MemberStatus>> handler, Runnable action) {
+    runResponder(index, PeerExchange.EXCHANGE_STATUS, handler, action);
+  }
+
+  /** Runs {@code action} while {@code handler} serves {@code method} for the stopped member. */
+  <Q, R> void runResponder(
+      int index, RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler, Runnable action) {
     try (NettyRuntime runtime = NettyRuntime.create(getName(index), 1, 1)) {
-      runtime.getTransport().serve(PeerExchange.EXCHANGE_STATUS, handler);
+      runtime.getTransport().serve(method, handler);
       runtime.listen(new Ensemble(addresses, index).getTransportAddress(index));
       action.run();
     }

@@ -1,5 +1,8 @@
 package io.regionstore.monitoring.node;
 
+import io.regionstore.runtime.StoreException;
+import io.regionstore.runtime.ErrorCode;
+import java.util.stream.IntStream;
 import io.regionstore.coordination.CoordinatorAdmin;
 import io.regionstore.coordination.CoordinatorMessages.MemberRequest;
 import io.regionstore.coordination.CoordinatorSettings;
@@ -42,7 +45,7 @@ final class CoordinatorLinkCheck {
             .toList();
     return Futures.collectAll(
             members.stream().map(member -> fetchSenders(transport, member)).toList())
-        .thenApply(
+        .thenCompose(
             responses -> {
               var reasons = new ArrayList<String>();
               var connectedNodes = new HashSet<NodeIdentity>();
@@ -56,13 +59,15 @@ final class CoordinatorLinkCheck {
                     "no other coordinator is known to get heartbeats from "
                         + String.join(", ", dependentNames));
               }
-              return reasons;
-            })
-        .thenCompose(
-            reasons ->
-                reasons.isEmpty()
-                    ? listUnreachablePorts(transport, members)
-                    : CompletableFuture.completedFuture(reasons));
+              if (reasons.isEmpty()) {
+                IntStream.range(0, members.size())
+                    .filter(index -> responses.get(index).isEmpty())
+                    .forEach(index -> reasons.add(describeUnverifiedPorts(members.get(index))));
+              }
+              return reasons.isEmpty()
+                  ? listUnreachablePorts(transport, members)
+                  : CompletableFuture.completedFuture(reasons);
+            });
   }
 
   /** Heartbeats use only the RPC port, but an election and its leader use two others. */
@@ -76,10 +81,10 @@ final class CoordinatorLinkCheck {
                             .filter(target -> !target.equals(source))
                             .map(target -> probePorts(transport, source, target)))
                 .toList())
-        .thenApply(reasons -> reasons.stream().flatMap(List::stream).toList());
+        .thenApply(reasons -> reasons.stream().flatMap(List::stream).distinct().toList());
   }
 
-  /** A failed call gives no reason, because a {@code source} of 0.4.0 lacks the method. */
+  /** {@code source} has just responded, so {@code UNAVAILABLE} is from 0.4.0, without the method. */
   private static CompletableFuture<List<String>> probePorts(
       Transport transport, NodeIdentity source, NodeIdentity target) {
     return transport
@@ -96,10 +101,18 @@ final class CoordinatorLinkCheck {
                             "%s cannot connect to port %d of %s"
                                 .formatted(source.getName(), port, target.getName()))
                     .toList())
-        .exceptionally(_ -> List.of());
+        .exceptionally(
+            failure ->
+                StoreException.getCode(failure) == ErrorCode.UNAVAILABLE
+                    ? List.of()
+                    : List.of(describeUnverifiedPorts(source)));
   }
 
-  /** The links of a {@code receiver} that does not respond show in the lists of its peers. */
+  private static String describeUnverifiedPorts(NodeIdentity source) {
+    return source.getName() + " does not report whether it reaches the other coordinators' ports";
+  }
+
+  /** Returns nothing if {@code receiver} does not respond. */
   private static CompletableFuture<Optional<Senders>> fetchSenders(
       Transport transport, NodeIdentity receiver) {
     return transport

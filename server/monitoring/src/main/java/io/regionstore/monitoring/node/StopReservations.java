@@ -1,5 +1,7 @@
 package io.regionstore.monitoring.node;
 
+import java.util.stream.Stream;
+import java.util.List;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.coordination.CoordinationStore;
@@ -22,6 +24,9 @@ final class StopReservations {
   private static final long HEARTBEAT_COUNT =
       OperatorMethods.STOP_RESERVATION_TIME.dividedBy(HeartbeatSender.HEARTBEAT_INTERVAL);
 
+  /** Bounds the reservations of nodes that never return. */
+  private static final int MAX_EARLIER_RECORD_COUNT = 256;
+
   private final CoordinationStore store;
 
   StopReservations(CoordinationStore store) {
@@ -40,24 +45,27 @@ final class StopReservations {
         .read(path)
         .thenCompose(
             stored -> {
+              List<StopReservationRecord> records =
+                  stored.stream()
+                      .map(it -> StoredMessages.parse(StopReservationRecord.parser(), it.value(), path))
+                      .flatMap(StopReservations::streamRecords)
+                      .filter(record -> isActive(record, liveness) || isAbsent(record, liveness))
+                      .toList();
               Optional<StopReservationRecord> holder =
-                  stored
-                      .map(
-                          it ->
-                              StoredMessages.parse(
-                                  StopReservationRecord.parser(), it.value(), path))
+                  records.stream()
                       .filter(record -> isActive(record, liveness))
-                      .filter(record -> !record.getNodeName().equals(node.getName()));
+                      .filter(record -> !record.getNodeName().equals(node.getName()))
+                      .findFirst();
               Optional<String> holderName = holder.map(StopReservationRecord::getNodeName);
               if (holder.isPresent() && hasStarted(holder.get())) {
                 return completedFuture(holderName);
               }
-              byte[] value =
+              StopReservationRecord newRecord =
                   refusingNode
                       .filter(_ -> holder.isEmpty())
                       .map(StopReservations::createRefusalRecord)
-                      .orElseGet(() -> createRecord(holderName.orElse(node.getName()), liveness))
-                      .toByteArray();
+                      .orElseGet(() -> createRecord(holderName.orElse(node.getName()), liveness));
+              byte[] value = addEarlierRecords(newRecord, records).toByteArray();
               CompletableFuture<Boolean> write =
                   stored.isPresent()
                       ? store.compareAndSet(path, stored.get().version(), value)
@@ -68,6 +76,28 @@ final class StopReservations {
                           ? completedFuture(holderName)
                           : reserveOrFindHolder(node, refusingNode, liveness));
             });
+  }
+
+  private static Stream<StopReservationRecord> streamRecords(StopReservationRecord stored) {
+    return Stream.concat(
+        Stream.of(stored.toBuilder().clearEarlierRecords().build()),
+        stored.getEarlierRecordsList().stream());
+  }
+
+  private static StopReservationRecord addEarlierRecords(
+      StopReservationRecord record, List<StopReservationRecord> earlierRecords) {
+    return record.toBuilder()
+        .addAllEarlierRecords(
+            earlierRecords.stream()
+                .filter(earlier -> !earlier.getNodeName().equals(record.getNodeName()))
+                .limit(MAX_EARLIER_RECORD_COUNT)
+                .toList())
+        .build();
+  }
+
+  /** Such a node delays no other check, but its reservation holds again if it resumes. */
+  private static boolean isAbsent(StopReservationRecord record, Liveness liveness) {
+    return !liveness.heartbeatsByName().containsKey(record.getNodeName());
   }
 
   private static StopReservationRecord createRecord(String nodeName, Liveness liveness) {

@@ -78,6 +78,33 @@ class PartitionedViewTest extends NodeClusterFixture {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsReservationOfPausedNodeAfterCheckOfPeer(boolean hasPeerExited) {
+    startNode("region-server-3");
+    runForSeconds(10);
+    processesByName.get("region-server-2").pause();
+    runForSeconds(6);
+    assertThat(listReasons("master-1", "region-server-2")).isEmpty();
+    if (hasPeerExited) {
+      killNode("region-server-3");
+      runForSeconds(6);
+    }
+    assertThat(listReasons("master-1", "region-server-3")).isEmpty();
+    if (!hasPeerExited) {
+      killNode("region-server-3");
+    }
+
+    startNode("region-server-3");
+    processesByName.get("region-server-2").resume();
+    runForSeconds(10);
+
+    assertThat(listReasons("master-1", "region-server-1"))
+        .containsExactly("a check in the last 30 s has reserved the stop of region-server-2");
+    runForSeconds(30);
+    assertThat(listReasons("master-1", "region-server-1")).isEmpty();
+  }
+
+  @ParameterizedTest
   @CsvSource({"true, false", "false, true"})
   void refusesStopOfMasterWhoseStandbyIsCutOffFromServers(
       boolean dropsOutgoing, boolean dropsIncoming) {

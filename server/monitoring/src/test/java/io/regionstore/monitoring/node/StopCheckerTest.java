@@ -1,5 +1,6 @@
 package io.regionstore.monitoring.node;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.coordination.CoordinatorAdmin;
@@ -23,6 +24,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StopCheckerTest extends NodeClusterFixture {
+  private static final String UNVERIFIED_PORTS_REASON =
+      "coordinator-3 does not report whether it reaches the other coordinators' ports";
+
   @Test
   void allowsStopOfAnyNodeOfHealthyCluster() {
     for (String nodeName : NODE_NAMES) {
@@ -132,26 +136,36 @@ class StopCheckerTest extends NodeClusterFixture {
         .asString()
         .startsWith("no other coordinator is known to get heartbeats from")
         .contains(serverNames);
-    assertThat(listReasons("coordinator-2")).isEmpty();
+    // The first region server runs the check.
+    assertThat(listReasons("coordinator-2"))
+        .isEqualTo(serverNames.equals("region-server-1") ? List.of(UNVERIFIED_PORTS_REASON) : List.of());
+  }
+
+  @Test
+  void refusesStopIfPortProbeTimesOut() {
+    processesByName
+        .get("coordinator-3")
+        .getContext()
+        .transport()
+        .serve(CoordinatorAdmin.PROBE_PEER_PORTS, _ -> new CompletableFuture<>());
+
+    assertThat(listReasons("coordinator-1")).containsExactly(UNVERIFIED_PORTS_REASON);
+  }
+
+  /** Coordinators of 0.4.0 have no probe, and a refusal would block their rolling upgrade. */
+  @Test
+  @Tag("expected-failure")
+  void refusesStopIfCoordinatorsOfEarlierReleaseReachOnlyEachOthersRpcPort() {
+    blockZooKeeperPorts();
+
+    assertThat(listReasons("coordinator-1")).isEmpty();
   }
 
   /** In the other tests, the coordinators lack the probe, as those of 0.4.0 do. */
   @Test
   void refusesStopIfOtherCoordinatorsReachOnlyEachOthersRpcPort() {
     COORDINATORS.forEach(this::servePortProbe);
-    List<Address> rpcAddresses =
-        COORDINATORS.subList(1, 3).stream()
-            .map(name -> processesByName.get(name).getAddress())
-            .toList();
-    List<String> hosts = rpcAddresses.stream().map(Address::host).toList();
-    simulation
-        .getNetwork()
-        .dropMessages(
-            message ->
-                hosts.contains(message.source().host())
-                    && hosts.contains(message.destination().host())
-                    && !rpcAddresses.contains(message.destination()));
-    runForSeconds(5);
+    blockZooKeeperPorts();
 
     int port = Simulation.getDefaultAddress("coordinator-2").port() + 1;
     assertThat(listReasons("coordinator-1"))
@@ -173,6 +187,23 @@ class StopCheckerTest extends NodeClusterFixture {
   void rejectsUnknownName() {
     assertThat(simulation.awaitFailure(checkStop("nobody"), Duration.ofMinutes(1)).getCode())
         .isEqualTo(ErrorCode.NOT_FOUND);
+  }
+
+  /** Passes only the RPC port between the second and the third coordinator. */
+  private void blockZooKeeperPorts() {
+    List<Address> rpcAddresses =
+        COORDINATORS.subList(1, 3).stream()
+            .map(name -> processesByName.get(name).getAddress())
+            .toList();
+    List<String> hosts = rpcAddresses.stream().map(Address::host).toList();
+    simulation
+        .getNetwork()
+        .dropMessages(
+            message ->
+                hosts.contains(message.source().host())
+                    && hosts.contains(message.destination().host())
+                    && !rpcAddresses.contains(message.destination()));
+    runForSeconds(5);
   }
 
   /** Probes the peer's quorum port in the simulated network, where no process listens on it. */
