@@ -14,6 +14,18 @@ On real processes, the tester's script then read all 6 keys in one run, where 3 
 
 **Test.** `RackPartitionTest#takesOverInRackOfLog` fails without the comparison. Its first version passed without it, until it kept the followers out of the takeover.
 
+## A second choice
+
+The choice was made once. It was wrong if the partition was newer than the servers' reports, if no suitable server was available yet, or if the master had cached no record of a file.
+
+**Fix.** Every 10 s, `BlockedReplayReassigner` looks for claimed, unserved regions whose owner misses a log segment that another server reaches. The owner then commits that server as the owner, without its own redo point. `RegionOpener` keeps the regions that it has claimed and not served in one set, which each leaves either to serve or to be reassigned, so the removed log has no entry for the region. `CommitRules` accepts no other change in that commit. The result is an ordinary record after a takeover, so no format changes.
+
+**Rejected.** A fence of the owner adds its log, which is in the other rack, to those that the region needs. A commit by the master could cross the end of the replay, after which the owner acknowledges writes.
+
+**Cost.** The regions are offline for 10 to 20 s more than after a right choice, plus the time until the partition is reported. A round reads the catalog only while such an owner has unserved regions. Nothing was measured. An owner of 0.4.0 lacks the call, and keeps its regions. If a master of 0.4.0 succeeds between the call and the commit, it rejects the commit, and the owner registers again.
+
+**Tests.** `RackPartitionTest#reassignsRegionWhoseNewOwnerCannotReadLog` was an expected failure. `#servesNoRegionDuringItsReassignment` and `#rejectsReassignmentThatArrivesAfterRegionHasServed` cover the two races, and `CommitRulesTest#acceptsReassignmentOnlyWithAllEarlierLogs` the master's rule.
+
 ## What remains
 
-The choice is made once. It can be wrong if the partition is newer than the servers' reports, if no suitable server is available yet, or if the master has cached no record of a file. `RackPartitionTest#reassignsRegionWhoseNewOwnerCannotReadLog` is an expected failure. A repair must take a region from a live owner that may be about to open it, which was not attempted for lack of time.
+If the wrong owner itself fails before the second choice, and has logged rows of other regions, the region needs a log in each rack, and opens only when the links return. `RackPartitionTest#opensRegionWhoseOwnersFailInBothRacks` is the expected failure. Only a read of that log proves that it has no row of the region. The first version of that test left the log empty, and the region opened.

@@ -46,10 +46,18 @@ public final class ClusterMethods {
   public static final RpcMethod<MaintainTableRequest, MaintainTableResponse> MAINTAIN_TABLE =
       defineMethod(
           214, "MaintainTable", MaintainTableRequest.parser(), MaintainTableResponse.parser());
+
+  /** Release 0.4.0 lacks this method. */
+  public static final RpcMethod<ReassignRegionRequest, Empty> REASSIGN_REGION =
+      defineMethod(217, "ReassignRegion", ReassignRegionRequest.parser(), Empty.parser());
+
+  // Served by region servers. The active master forwards them to the request's server.
   public static final RpcMethod<PrefetchRegionsRequest, Empty> PREFETCH_REGIONS =
       defineMethod(215, "PrefetchRegions", PrefetchRegionsRequest.parser(), Empty.parser());
   public static final RpcMethod<HandOverRequest, Empty> HAND_OVER =
       defineMethod(216, "HandOver", HandOverRequest.parser(), Empty.parser());
+
+  // Served by region servers.
   public static final RpcMethod<SetFollowersRequest, Empty> SET_FOLLOWERS =
       defineMethod(225, "SetFollowers", SetFollowersRequest.parser(), Empty.parser());
   public static final RpcMethod<PrepareTakeoverRequest, FollowedRanges> PREPARE_TAKEOVER =

@@ -1,5 +1,6 @@
 package io.regionstore.master;
 
+import io.regionstore.master.recovery.BlockedReplayReassigner;
 import io.regionstore.coordination.PolicyRefresher;
 import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.fileservice.repair.FileRepairer;
@@ -198,6 +199,7 @@ final class ActiveMaster {
     reconciler.start();
     balancer.start();
     unreadableRegionMover.start();
+    new BlockedReplayReassigner(term, store.getState(), monitor, fileService, logService).start();
 
     merges.start(clock);
     splitResolver.start();

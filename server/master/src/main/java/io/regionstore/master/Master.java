@@ -1,5 +1,10 @@
 package io.regionstore.master;
 
+import io.regionstore.protocol.HandOverRequest;
+import io.regionstore.protocol.PrefetchRegionsRequest;
+import io.regionstore.protocol.Empty;
+import java.util.function.ToLongFunction;
+import java.time.Duration;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -48,6 +53,8 @@ import org.jspecify.annotations.Nullable;
  * MasterElection} decides which. Only the active master serves calls other than GetClusterInfo.
  */
 public final class Master implements Service {
+  private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(3);
+
   private final ProcessContext context;
   private final MasterElection election;
   private final Set<Integer> termMethodIds = ConcurrentHashMap.newKeySet();
@@ -95,6 +102,8 @@ public final class Master implements Service {
               ? Futures.fail(ErrorCode.UNAVAILABLE, context.name() + " is handing over its term")
               : master.probe();
         });
+    forwardToServer(ClusterMethods.PREFETCH_REGIONS, PrefetchRegionsRequest::getServerId);
+    forwardToServer(ClusterMethods.HAND_OVER, HandOverRequest::getServerId);
 
     serveGrowingChange(
         AdminMethods.CREATE_TABLE, (master, request) -> master.tableAdmin.createTable(request));
@@ -369,6 +378,14 @@ public final class Master implements Service {
       RpcMethod<Q, R> method, BiFunction<ActiveMaster, Q, CompletableFuture<R>> handler) {
     termMethodIds.add(method.id());
     context.transport().serve(method, request -> invokeIfActive(method, handler, request));
+  }
+
+  /** Carries a move's calls across a partition. Its owner rolls back after any failure. */
+  private <Q> void forwardToServer(RpcMethod<Q, Empty> method, ToLongFunction<Q> getServerId) {
+    serveIfActive(
+        method,
+        (master, request) ->
+            master.monitor.callServer(getServerId.applyAsLong(request), method, request, FORWARD_TIMEOUT));
   }
 
   /** As {@link #serveIfActive}, but a call waits for an activation in progress. */

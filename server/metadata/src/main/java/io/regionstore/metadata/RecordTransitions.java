@@ -75,6 +75,22 @@ public final class RecordTransitions {
     return startNextEpoch(record).setOwnerId(newOwnerId).build();
   }
 
+  /** Returns whether the owner has claimed the region, and has not flushed the earlier logs. */
+  public static boolean canReassign(RegionRecord record) {
+    return isOpenedByOwner(record) && record.getRedoPointsCount() > 1;
+  }
+
+  /**
+   * Undoes {@link #open}, and gives the region to {@code newOwnerId}. The present owner has never
+   * served it since that claim, so its log has no entry for it.
+   */
+  public static RegionRecord reassign(RegionRecord record, long newOwnerId) {
+    checkArgument(canReassign(record), record, "it has no claim that follows an earlier log");
+    return takeOver(record, newOwnerId).toBuilder()
+        .removeRedoPoints(record.getRedoPointsCount() - 1)
+        .build();
+  }
+
   /** Rolls back a split or a move: its commit, however delayed, can no longer succeed. */
   public static RegionRecord raiseEpoch(RegionRecord record) {
     return startNextEpoch(record).build();

@@ -51,6 +51,9 @@ final class HostEndpoints {
         ClusterMethods.RELEASE_REGION,
         request -> replyEmpty(membership.getHost(request.getServerId()).releaseRegion(request)));
     transport.serve(
+        ClusterMethods.REASSIGN_REGION,
+        request -> replyEmpty(membership.getHost(request.getServerId()).reassignRegion(request)));
+    transport.serve(
         ClusterMethods.PREFETCH_REGIONS,
         request ->
             replyEmpty(

@@ -1,5 +1,6 @@
 package io.regionstore.region;
 
+import io.regionstore.protocol.ReassignRegionRequest;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
@@ -336,6 +337,11 @@ public final class RegionHost {
             request.getTargetServerId() == host.getServerId()
                 ? Futures.completedVoid()
                 : releaser.releaseRegion(region, request));
+  }
+
+  /** Gives up a region that has not opened. */
+  public CompletableFuture<Void> reassignRegion(ReassignRegionRequest request) {
+    return opener.reassignRegion(request.getRegionId(), request.getTargetServerId());
   }
 
   /** Loads the indexes of regions that are about to move here. */

@@ -93,7 +93,7 @@ public final class Balancer {
   void moveToFiles(RegionRecord record, long targetId) {
     if (!mover.isMoving(record.getRegionId())) {
       regionCooldowns.recordManualMove(record.getRegionId());
-      mover.startMove(new Move(record.getRegionId(), record.getOwnerId(), targetId), Reason.DRAIN);
+      mover.startRelayedMove(new Move(record.getRegionId(), record.getOwnerId(), targetId), Reason.DRAIN);
     }
   }
 

@@ -111,6 +111,13 @@ final class RegionMover {
     startMove(move, reason, /* failureHandler= */ () -> {});
   }
 
+  /** As {@link #startMove}, but needs no link between the two servers. */
+  void startRelayedMove(Move move, Reason reason) {
+    term.runInBackground(
+        moveRegion(move, reason, term.getContext().address().toString()),
+        "moving regionId=" + move.regionId());
+  }
+
   void startMove(Move move, Reason reason, Runnable failureHandler) {
     term.runInBackground(
         moveRegion(move, reason)
@@ -124,6 +131,10 @@ final class RegionMover {
   }
 
   CompletableFuture<Void> moveRegion(Move move, Reason reason) {
+    return moveRegion(move, reason, /* relayAddress= */ "");
+  }
+
+  private CompletableFuture<Void> moveRegion(Move move, Reason reason, String relayAddress) {
     ServerSession target = requireNonNull(monitor.findSession(move.targetId()));
     LOGGER.info(
         "moving regionId={} from serverId={} to serverId={} with reason={}",
@@ -142,6 +153,7 @@ final class RegionMover {
             .setTargetAddress(target.address.toString())
             .setTargetShardIndex(target.address.shardIndex())
             .setIsDrain(reason == Reason.DRAIN)
+            .setRelayAddress(relayAddress)
             .build();
     return monitor
         .callServer(move.sourceId(), ClusterMethods.RELEASE_REGION, request, RELEASE_TIMEOUT)

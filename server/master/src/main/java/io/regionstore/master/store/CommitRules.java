@@ -200,6 +200,8 @@ public final class CommitRules {
       checkFiles(predecessor, successor);
       if (successor.getOwnerId() == predecessor.getOwnerId()) {
         checkRedoPoints(predecessor, successor, isSplit);
+      } else if (request.getIsOpening() && predecessor.getOwnerId() == request.getCommitterId()) {
+        checkReassignment(predecessor, successor);
       } else {
         checkMove(predecessor, successor);
       }
@@ -299,6 +301,16 @@ public final class CommitRules {
           successor,
           "DURABLE: redo points may only advance");
     }
+  }
+
+  private void checkReassignment(RegionRecord predecessor, RegionRecord successor) {
+    checkRule(
+        successor.getOwnerId() != 0
+            && RecordTransitions.canReassign(predecessor)
+            && RecordTransitions.hasSameContent(
+                successor, RecordTransitions.reassign(predecessor, successor.getOwnerId())),
+        successor,
+        "DURABLE: a reassignment must name an owner, and remove only the committer's redo point");
   }
 
   private void checkMove(RegionRecord predecessor, RegionRecord successor) {

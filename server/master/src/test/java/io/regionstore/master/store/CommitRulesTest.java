@@ -1,5 +1,6 @@
 package io.regionstore.master.store;
 
+import java.util.function.Function;
 import static io.regionstore.master.store.MetadataFixture.compact;
 import static io.regionstore.master.store.MetadataFixture.createKey;
 import static io.regionstore.master.store.MetadataFixture.flush;
@@ -87,6 +88,23 @@ class CommitRulesTest {
     CommitRequest move = metadata.createMoveRequest(metadata.getFirstRegion(), 3);
     assertThat(metadata.commit(move).getIsCommitted()).isTrue();
     assertThat(metadata.state.getOwnerIds()).containsExactly(3L);
+  }
+
+  @Test
+  void acceptsReassignmentOnlyWithAllEarlierLogs() {
+    RegionRecord claimed = RecordTransitions.open(RecordTransitions.takeOver(region, 2), 0);
+    metadata.putRegion(claimed);
+    RegionRecord reassigned = RecordTransitions.reassign(claimed, 3);
+    Function<RegionRecord, CommitResponse> commitWhileOpening =
+        record -> metadata.commit(metadata.createRequest(claimed, List.of(record)).toBuilder().setIsOpening(true).build());
+
+    assertThatThrownBy(() -> commitWhileOpening.apply(reassigned.toBuilder().clearRedoPoints().build()))
+        .hasMessageContaining("DURABLE");
+    assertInvalid(claimed, List.of(reassigned), "SINGLE_OWNER");
+
+    assertThat(commitWhileOpening.apply(reassigned).getIsCommitted()).isTrue();
+    assertThat(metadata.getFirstRegion().getOwnerId()).isEqualTo(3);
+    assertThat(metadata.getFirstRegion().getRedoPointsList()).isEqualTo(region.getRedoPointsList());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.regionstore.region.transition;
 
+import io.regionstore.runtime.ErrorCode;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.fileservice.FileService;
@@ -51,6 +52,12 @@ public final class RegionOpener {
   private final Flusher flusher;
   private final TaskLimiter prefetchLimiter = new TaskLimiter(MAX_PREFETCHES_DURING_REPLAY);
   private final HeldRequests heldRequests;
+
+  /**
+   * The regions that this host has claimed and not yet served. Each leaves the set once: to serve,
+   * or to be reassigned.
+   */
+  private final Set<Region> unservedRegions = new HashSet<>();
 
   /** One commit at a time, so that all servers together cannot stall the master's event loop. */
   private final TaskLimiter claimExecutor;
@@ -110,17 +117,12 @@ public final class RegionOpener {
             .gather(Gatherers.windowFixed(MAX_CLAIMS_PER_COMMIT))
             .map(regions -> executor.submit(() -> claimRegions(regions)))
             .toList();
-    CompletableFuture<Set<Region>> offlineRegions =
-        Futures.collectAll(claims)
-            .thenApply(
-                claimed ->
-                    claimed.stream()
-                        .flatMap(List::stream)
-                        .collect(Collectors.toCollection(HashSet::new)));
+    CompletableFuture<Void> allClaims =
+        Futures.collectAll(claims).thenAccept(claimed -> claimed.forEach(unservedRegions::addAll));
     Function<List<Region>, CompletableFuture<Void>> serveRegions =
         recovered ->
-            offlineRegions.thenAccept(
-                offline -> markOnline(recovered.stream().filter(offline::remove).toList()));
+            allClaims.thenRun(
+                () -> markOnline(recovered.stream().filter(unservedRegions::remove).toList()));
     completions.add(
         job.endWith(
             replayer
@@ -133,6 +135,34 @@ public final class RegionOpener {
                 .thenCompose(_ -> serveRegions.apply(newRegions))));
     unopenedRegions.forEach(region -> prefetchDuringReplay(region, job));
     return Futures.awaitAll(completions);
+  }
+
+  /** Gives a region whose logs this host is still replaying to {@code newOwnerId}. */
+  public CompletableFuture<Void> reassignRegion(long regionId, long newOwnerId) {
+    return commitQueue.runExclusively(
+        () -> {
+          Region region = host.regions().findById(regionId);
+          return region != null
+                  && region.isOwned()
+                  && newOwnerId != host.getServerId()
+                  && RecordTransitions.canReassign(region.getRecord())
+                  && unservedRegions.remove(region)
+              ? commitReassignment(region, newOwnerId)
+              : Futures.fail(
+                  ErrorCode.UNAVAILABLE, "this server is not replaying regionId=" + regionId);
+        });
+  }
+
+  /** Commit point: from then on, the record names only the logs of the earlier owners. */
+  private CompletableFuture<Void> commitReassignment(Region region, long newOwnerId) {
+    return commitQueue
+        .commit(
+            List.of(region), List.of(RecordTransitions.reassign(region.getRecord(), newOwnerId)))
+        .thenCompose(
+            outcome ->
+                outcome instanceof CommitQueue.Superseded
+                    ? commitReassignment(region, newOwnerId)
+                    : discardRegion(region).thenRun(() -> {}));
   }
 
   /** Adds a region that overlaps no hosted one, and stays offline during {@code job}. */

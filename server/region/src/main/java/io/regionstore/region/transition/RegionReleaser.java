@@ -63,7 +63,8 @@ public final class RegionReleaser {
   /** A target that stops responding keeps the regions offline for this long. */
   private static final Duration HAND_OVER_TIMEOUT = Duration.ofSeconds(1);
 
-  private record Target(long serverId, Address address) {}
+  /** {@code callAddress} is {@code address}, or that of a master that forwards the calls. */
+  private record Target(long serverId, Address address, Address callAddress) {}
 
   private record Move(
       Region region, Target target, boolean isDrain, CompletableFuture<Void> result) {}
@@ -88,11 +89,13 @@ public final class RegionReleaser {
 
   /** Hands an online region to the target of {@code request}. */
   public CompletableFuture<Void> releaseRegion(Region region, ReleaseRegionRequest request) {
+    Address address =
+        Address.parse(request.getTargetAddress()).withShardIndex(request.getTargetShardIndex());
     var target =
         new Target(
             request.getTargetServerId(),
-            Address.parse(request.getTargetAddress())
-                .withShardIndex(request.getTargetShardIndex()));
+            address,
+            request.getRelayAddress().isEmpty() ? address : Address.parse(request.getRelayAddress()));
     var move = new Move(region, target, request.getIsDrain(), new CompletableFuture<>());
     var job = new Job();
     region.beginTransition(RegionState.MOVING, job);
@@ -233,7 +236,7 @@ public final class RegionReleaser {
             .addAllRecords(moves.stream().map(move -> move.region.getRecord()).toList())
             .build();
     return transport
-        .call(target.address, ClusterMethods.PREFETCH_REGIONS, request, PREFETCH_TIMEOUT)
+        .call(target.callAddress, ClusterMethods.PREFETCH_REGIONS, request, PREFETCH_TIMEOUT)
         .exceptionallyCompose(failure -> describeFailure(moves, failure));
   }
 
@@ -260,7 +263,7 @@ public final class RegionReleaser {
     regions.forEach(Region::markOffline);
     reachFailpoint(Failpoint.MOVE_OFFLINE);
     return transport
-        .call(target.address, ClusterMethods.HAND_OVER, request, HAND_OVER_TIMEOUT)
+        .call(target.callAddress, ClusterMethods.HAND_OVER, request, HAND_OVER_TIMEOUT)
         .thenRun(() -> request.getRegionsList().forEach(it -> recordMove(it.getRecord(), target)))
         .exceptionallyCompose(failure -> rollBack(moves, failure))
         .thenRun(

@@ -1,5 +1,9 @@
 package io.regionstore.faulttest.simulation.network;
 
+import io.regionstore.client.TableDefinition;
+import io.regionstore.simulation.SimulatedNetwork;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.faulttest.simulation.Node;
@@ -313,9 +317,7 @@ class RackPartitionTest {
     assertThat(script.await(script.admin.checkCluster()).violations()).isEmpty();
   }
 
-  /** The owner sends the region to the target itself. */
   @Test
-  @Tag("expected-failure")
   void movesFlushedRegionWithoutLinkBetweenRegionServers() {
     ScriptedCluster script = startCluster();
     script.dropRelayedCalls();
@@ -324,11 +326,10 @@ class RackPartitionTest {
 
     separateOwnerFromFlushedFile(script);
 
-    assertThat(script.findOwner("a")).isEqualTo(servers.getFirst());
-    assertThat(script.await(script.admin.checkCluster()).violations())
-        .singleElement()
-        .asString()
-        .contains("has no intact replica within the reach of its owner");
+    assertThat(script.findOwner("a")).isNotEqualTo(servers.getFirst());
+    assertThat(script.get("a")).contains("value");
+    script.put("a", "new value");
+    assertThat(script.await(script.admin.checkCluster()).violations()).isEmpty();
   }
 
   @ParameterizedTest
@@ -351,19 +352,52 @@ class RackPartitionTest {
     assertThat(script.get("a")).contains("value");
   }
 
-  /** The master chooses an owner once, and the server that reaches the log starts afterwards. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reassignsRegionWhoseNewOwnerCannotReadLog(boolean restartsMasters) {
+    ScriptedCluster script = startBlockedReplay();
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    if (restartsMasters) {
+      script.cluster.getNodes(Node.Role.MASTER).forEach(master -> master.getProcess().kill());
+      script.cluster.getNodes(Node.Role.MASTER).forEach(Node::start);
+    }
+
+    servers.getLast().start();
+    script.simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(script.findOwner("a")).isEqualTo(servers.getLast());
+    assertThat(script.get("a")).contains("value");
+    assertThat(script.await(script.admin.checkCluster()).violations()).isEmpty();
+  }
+
+  /** The takeover precedes the reports of the partition. */
   @Test
-  @Tag("expected-failure")
-  void reassignsRegionWhoseNewOwnerCannotReadLog() {
+  void reassignsRegionsOfServerThatFailsAtStartOfPartition() {
     ScriptedCluster script = startCluster();
     List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    List<String> keys = List.of("b", "c", "d");
+    keys.forEach(script::splitAt);
+    keys.forEach(key -> script.put(key, "value"));
+    script.simulation.getNetwork().dropMessages(NetworkRule.matchRequests(ClusterMethods.PREPARE_TAKEOVER));
     separateServerFromFirstRack(script, servers.get(1), addFileServers(script));
-    servers.getLast().getProcess().kill();
-    script.simulation.runFor(Duration.ofSeconds(25));
 
     servers.getFirst().getProcess().kill();
-    script.simulation.runFor(Duration.ofSeconds(10));
-    servers.getLast().start();
+    script.simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(script.scanValues(ScriptedCluster.TABLE)).hasSize(4);
+  }
+
+  /** The second owner has claimed the region, so its log counts although it has only other rows. */
+  @Test
+  @Tag("expected-failure")
+  void opensRegionWhoseOwnersFailInBothRacks() {
+    ScriptedCluster script = startBlockedReplay();
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    script.await(script.admin.createTable(TableDefinition.create("other").withFamily(ScriptedCluster.FAMILY)));
+    script.await(script.createClient().getAsyncTable("other").put("a", ScriptedCluster.FAMILY, "q", "value"));
+
+    servers.get(1).getProcess().kill();
+    servers.forEach(Node::start);
     script.simulation.runFor(Duration.ofSeconds(60));
 
     assertThat(script.await(script.admin.checkCluster()).violations())
@@ -372,6 +406,62 @@ class RackPartitionTest {
         .startsWith("SINGLE_OWNER");
     script.simulation.getNetwork().healAll();
     assertThat(script.get("a")).contains("value");
+  }
+
+  /** The replay ends while the commit of the reassignment is on its way. */
+  @Test
+  void servesNoRegionDuringItsReassignment() {
+    ScriptedCluster script = startBlockedReplay();
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    SimulatedNetwork network = script.simulation.getNetwork();
+    Predicate<NetworkRule.Message> isCommit =
+        NetworkRule.matchRequests(ClusterMethods.COMMIT)
+            .and(message -> message.source().host().equals(servers.get(1).getAddress().host()));
+    NetworkRule firstRule = network.dropMessages(isCommit);
+    servers.getLast().start();
+    script.simulation.runUntil(() -> firstRule.getMatchCount() > 0, Duration.ofMinutes(1));
+    network.healAll();
+    NetworkRule secondRule = network.dropMessages(isCommit);
+    script.simulation.runFor(Duration.ofSeconds(20));
+
+    CompletableFuture<?> put = script.table.put("b", ScriptedCluster.FAMILY, "q", "value");
+    script.simulation.runFor(Duration.ofSeconds(2));
+    secondRule.remove();
+    script.await(put);
+    script.simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(script.findOwner("a")).isEqualTo(servers.getLast());
+    assertThat(script.scanValues(ScriptedCluster.TABLE)).hasSize(2);
+  }
+
+  @Test
+  void rejectsReassignmentThatArrivesAfterRegionHasServed() {
+    ScriptedCluster script = startBlockedReplay();
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    SimulatedNetwork network = script.simulation.getNetwork();
+    NetworkRule rule =
+        network.delayMessages(NetworkRule.matchRequests(ClusterMethods.REASSIGN_REGION), Duration.ofSeconds(9));
+    servers.getLast().start();
+    script.simulation.runUntil(() -> rule.getMatchCount() > 0, Duration.ofMinutes(1));
+
+    network.healAll();
+    script.put("b", "value");
+    script.simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(script.findOwner("a")).isEqualTo(servers.get(1));
+    assertThat(script.scanValues(ScriptedCluster.TABLE)).hasSize(2);
+  }
+
+  /** Leaves the region with the second server, in another rack than the log. No other one runs. */
+  private static ScriptedCluster startBlockedReplay() {
+    ScriptedCluster script = startCluster();
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    separateServerFromFirstRack(script, servers.get(1), addFileServers(script));
+    servers.getLast().getProcess().kill();
+    script.simulation.runFor(Duration.ofSeconds(25));
+    servers.getFirst().getProcess().kill();
+    script.simulation.runFor(Duration.ofSeconds(10));
+    return script;
   }
 
   /** The second rack has {@code server} and the three newest file servers. */
