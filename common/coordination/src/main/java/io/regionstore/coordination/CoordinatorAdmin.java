@@ -46,7 +46,8 @@ public final class CoordinatorAdmin {
 
   /** Makes a follower listen on its quorum port for a probe. Release 0.4.0 lacks this method. */
   public static final RpcMethod<Empty, Empty> OPEN_QUORUM_PORT =
-      RpcMethod.ofProtobuf(405, "OpenQuorumPort", TrafficClass.CONTROL, Empty.parser(), Empty.parser());
+      RpcMethod.ofProtobuf(
+          405, "OpenQuorumPort", TrafficClass.CONTROL, Empty.parser(), Empty.parser());
 
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
 

@@ -127,8 +127,7 @@ final class DiskGuard {
     this.fence = new IncarnationFence(diskEpochs::getRecord);
     this.monitor = monitor;
     this.isPinningEnabled = isPinningEnabled;
-    var portProbe =
-        new PeerPortProbe(environment.getEventLoop(), transport, zooKeeper);
+    var portProbe = new PeerPortProbe(environment.getEventLoop(), transport, zooKeeper);
     new AdminHandlers(ensemble, diskEpochs, peers, portProbe)
         .serveMethods(transport, this::buildReport);
   }

@@ -1,25 +1,25 @@
 package io.regionstore.coordinator;
 
-import io.regionstore.runtime.StoreException;
-import io.regionstore.runtime.ErrorCode;
-import java.time.Duration;
-import io.regionstore.rpc.Transport;
-import com.google.protobuf.Empty;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.Empty;
 import io.regionstore.coordination.CoordinatorAdmin;
 import io.regionstore.coordination.CoordinatorMessages.PortProbeResponse;
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /**
  * Tests whether this member reaches the ports on which a peer elects and leads.

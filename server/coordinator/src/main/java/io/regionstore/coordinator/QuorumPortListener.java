@@ -1,10 +1,10 @@
 package io.regionstore.coordinator;
 
-import org.apache.commons.io.IOUtils;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,18 +1,17 @@
 package io.regionstore.coordinator;
 
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.coordination.CoordinatorAdmin;
 import io.regionstore.coordination.CoordinatorMessages.MemberRequest;
 import io.regionstore.coordination.CoordinatorSettings;
 import io.regionstore.rpc.Address;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class PeerPortProbeTest extends EnsembleFixture {
@@ -46,8 +45,13 @@ class PeerPortProbeTest extends EnsembleFixture {
     ensemble.stopMembers(followerIndex);
     Address address = ensemble.getAddresses().get(followerIndex);
 
-    ensemble.runResponder(followerIndex, CoordinatorAdmin.OPEN_QUORUM_PORT, CompletableFuture::completedFuture,
-        () -> assertThat(listUnreachablePorts(leaderIndex, followerIndex)).contains(address.port() + 1));
+    ensemble.runResponder(
+        followerIndex,
+        CoordinatorAdmin.OPEN_QUORUM_PORT,
+        CompletableFuture::completedFuture,
+        () ->
+            assertThat(listUnreachablePorts(leaderIndex, followerIndex))
+                .contains(address.port() + 1));
   }
 
   @Test
@@ -58,8 +62,12 @@ class PeerPortProbeTest extends EnsembleFixture {
     ensemble.stopMembers(followerIndex);
     Address address = ensemble.getAddresses().get(followerIndex);
 
-    ensemble.runStatusResponder(followerIndex, _ -> new CompletableFuture<>(),
-        () -> assertThat(listUnreachablePorts(leaderIndex, followerIndex)).containsExactly(address.port() + 2));
+    ensemble.runStatusResponder(
+        followerIndex,
+        _ -> new CompletableFuture<>(),
+        () ->
+            assertThat(listUnreachablePorts(leaderIndex, followerIndex))
+                .containsExactly(address.port() + 2));
   }
 
   @Test
@@ -69,7 +77,8 @@ class PeerPortProbeTest extends EnsembleFixture {
     int followerIndex = (leaderIndex + 1) % 3;
     Address address = ensemble.getAddresses().get(followerIndex);
 
-    try (var socket = new ServerSocket(address.port() + 1, 1, InetAddress.getByName(address.host()))) {
+    try (var socket =
+        new ServerSocket(address.port() + 1, 1, InetAddress.getByName(address.host()))) {
       assertThat(listUnreachablePorts(leaderIndex, followerIndex))
           .containsExactly(socket.getLocalPort());
     }

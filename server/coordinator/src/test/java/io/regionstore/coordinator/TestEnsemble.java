@@ -1,6 +1,5 @@
 package io.regionstore.coordinator;
 
-import io.regionstore.rpc.RpcMethod;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -14,6 +13,7 @@ import io.regionstore.coordination.ZooKeeperStore;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.LocalPorts;
 import io.regionstore.rpc.NettyRuntime;
+import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.DirectoryIdentity;
 import io.regionstore.runtime.Environment;
@@ -196,7 +196,10 @@ final class TestEnsemble implements AutoCloseable {
 
   /** Runs {@code action} while {@code handler} serves {@code method} for the stopped member. */
   <Q, R> void runResponder(
-      int index, RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler, Runnable action) {
+      int index,
+      RpcMethod<Q, R> method,
+      Function<Q, CompletableFuture<R>> handler,
+      Runnable action) {
     try (NettyRuntime runtime = NettyRuntime.create(getName(index), 1, 1)) {
       runtime.getTransport().serve(method, handler);
       runtime.listen(new Ensemble(addresses, index).getTransportAddress(index));

@@ -1,6 +1,5 @@
 package io.regionstore.master;
 
-import io.regionstore.master.recovery.BlockedReplayReassigner;
 import io.regionstore.coordination.PolicyRefresher;
 import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.fileservice.repair.FileRepairer;
@@ -19,6 +18,7 @@ import io.regionstore.master.membership.FailoverProbes;
 import io.regionstore.master.membership.MapPublisher;
 import io.regionstore.master.membership.PolicyPropagator;
 import io.regionstore.master.membership.ServerMonitor;
+import io.regionstore.master.recovery.BlockedReplayReassigner;
 import io.regionstore.master.recovery.InheritedOutages;
 import io.regionstore.master.recovery.Reconciler;
 import io.regionstore.master.recovery.ServerRecovery;

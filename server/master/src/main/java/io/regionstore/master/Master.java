@@ -1,10 +1,5 @@
 package io.regionstore.master;
 
-import io.regionstore.protocol.HandOverRequest;
-import io.regionstore.protocol.PrefetchRegionsRequest;
-import io.regionstore.protocol.Empty;
-import java.util.function.ToLongFunction;
-import java.time.Duration;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -24,7 +19,10 @@ import io.regionstore.protocol.BackupMethods;
 import io.regionstore.protocol.ClusterInfo;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.HandOverRequest;
 import io.regionstore.protocol.NodeIdentity;
+import io.regionstore.protocol.PrefetchRegionsRequest;
 import io.regionstore.protocol.ReplicationMethods;
 import io.regionstore.protocol.SnapshotSummary;
 import io.regionstore.region.replication.SourceClients;
@@ -36,6 +34,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.MetricSink;
 import io.regionstore.runtime.Service;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -46,6 +45,7 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -385,7 +385,8 @@ public final class Master implements Service {
     serveIfActive(
         method,
         (master, request) ->
-            master.monitor.callServer(getServerId.applyAsLong(request), method, request, FORWARD_TIMEOUT));
+            master.monitor.callServer(
+                getServerId.applyAsLong(request), method, request, FORWARD_TIMEOUT));
   }
 
   /** As {@link #serveIfActive}, but a call waits for an activation in progress. */

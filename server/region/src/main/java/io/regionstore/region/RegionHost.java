@@ -1,6 +1,5 @@
 package io.regionstore.region;
 
-import io.regionstore.protocol.ReassignRegionRequest;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
@@ -31,6 +30,7 @@ import io.regionstore.protocol.MultiScanRequest;
 import io.regionstore.protocol.MultiScanResponse;
 import io.regionstore.protocol.ReadChangesRequest;
 import io.regionstore.protocol.ReadChangesResponse;
+import io.regionstore.protocol.ReassignRegionRequest;
 import io.regionstore.protocol.RegionBoundary;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.RegionReport;

@@ -93,7 +93,8 @@ public final class Balancer {
   void moveToFiles(RegionRecord record, long targetId) {
     if (!mover.isMoving(record.getRegionId())) {
       regionCooldowns.recordManualMove(record.getRegionId());
-      mover.startRelayedMove(new Move(record.getRegionId(), record.getOwnerId(), targetId), Reason.DRAIN);
+      mover.startRelayedMove(
+          new Move(record.getRegionId(), record.getOwnerId(), targetId), Reason.DRAIN);
     }
   }
 

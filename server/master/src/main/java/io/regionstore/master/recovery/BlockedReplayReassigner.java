@@ -1,12 +1,10 @@
 package io.regionstore.master.recovery;
 
-import io.regionstore.protocol.FileReferences;
-import io.regionstore.protocol.FileReference;
-import io.regionstore.fileservice.wire.FileRecord;
-import io.regionstore.protocol.RegionRecord;
 import static java.util.Objects.requireNonNull;
+
 import io.regionstore.fileservice.client.FileServiceClient;
 import io.regionstore.fileservice.client.FileTable;
+import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.log.LogService;
 import io.regionstore.master.membership.FileReachability;
 import io.regionstore.master.membership.ServerMonitor;
@@ -15,7 +13,10 @@ import io.regionstore.master.store.MetadataState;
 import io.regionstore.master.term.MasterTerm;
 import io.regionstore.metadata.RecordTransitions;
 import io.regionstore.protocol.ClusterMethods;
+import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.FileReferences;
 import io.regionstore.protocol.ReassignRegionRequest;
+import io.regionstore.protocol.RegionRecord;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -72,7 +73,8 @@ public final class BlockedReplayReassigner {
 
   private CompletableFuture<Void> runRound() {
     Set<Long> earlierIds = suspectRegionIds;
-    suspectRegionIds = streamReplayingRegions().map(RegionRecord::getRegionId).collect(Collectors.toSet());
+    suspectRegionIds =
+        streamReplayingRegions().map(RegionRecord::getRegionId).collect(Collectors.toSet());
     if (earlierIds.stream().noneMatch(suspectRegionIds::contains)) {
       return Futures.completedVoid();
     }
@@ -113,7 +115,8 @@ public final class BlockedReplayReassigner {
       ServerSession owner = requireNonNull(monitor.findSession(region.getOwnerId()));
       if (calls.size() < MAX_REGIONS_PER_ROUND && !readsAllFiles(owner, segments)) {
         List<ServerSession> targets =
-            selectTargets(servers.stream().filter(it -> readsAllFiles(it, segments)).toList(), region, files);
+            selectTargets(
+                servers.stream().filter(it -> readsAllFiles(it, segments)).toList(), region, files);
         if (!targets.isEmpty()) {
           calls.add(requestReassignment(region, targets.get(calls.size() % targets.size())));
         }
@@ -126,7 +129,8 @@ public final class BlockedReplayReassigner {
   private static List<ServerSession> selectTargets(
       List<ServerSession> logReaders, RegionRecord region, FileTable files) {
     List<FileRecord> storeFiles =
-        listRecords(FileReferences.listAllFiles(region).stream().map(FileReference::getFileId), files);
+        listRecords(
+            FileReferences.listAllFiles(region).stream().map(FileReference::getFileId), files);
     List<ServerSession> fileReaders =
         logReaders.stream().filter(server -> readsAllFiles(server, storeFiles)).toList();
     return (fileReaders.isEmpty() ? logReaders : fileReaders)
@@ -159,6 +163,7 @@ public final class BlockedReplayReassigner {
 
   private static boolean readsAllFiles(ServerSession server, List<FileRecord> files) {
     return files.stream()
-        .allMatch(file -> FileReachability.isReadable(file, server.getUnreachableFileServerNames()));
+        .allMatch(
+            file -> FileReachability.isReadable(file, server.getUnreachableFileServerNames()));
   }
 }

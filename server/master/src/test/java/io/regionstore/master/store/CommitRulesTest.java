@@ -1,6 +1,5 @@
 package io.regionstore.master.store;
 
-import java.util.function.Function;
 import static io.regionstore.master.store.MetadataFixture.compact;
 import static io.regionstore.master.store.MetadataFixture.createKey;
 import static io.regionstore.master.store.MetadataFixture.flush;
@@ -16,6 +15,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class CommitRulesTest {
@@ -96,9 +96,14 @@ class CommitRulesTest {
     metadata.putRegion(claimed);
     RegionRecord reassigned = RecordTransitions.reassign(claimed, 3);
     Function<RegionRecord, CommitResponse> commitWhileOpening =
-        record -> metadata.commit(metadata.createRequest(claimed, List.of(record)).toBuilder().setIsOpening(true).build());
+        record ->
+            metadata.commit(
+                metadata.createRequest(claimed, List.of(record)).toBuilder()
+                    .setIsOpening(true)
+                    .build());
 
-    assertThatThrownBy(() -> commitWhileOpening.apply(reassigned.toBuilder().clearRedoPoints().build()))
+    assertThatThrownBy(
+            () -> commitWhileOpening.apply(reassigned.toBuilder().clearRedoPoints().build()))
         .hasMessageContaining("DURABLE");
     assertInvalid(claimed, List.of(reassigned), "SINGLE_OWNER");
 

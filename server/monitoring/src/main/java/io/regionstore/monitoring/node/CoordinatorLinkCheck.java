@@ -1,8 +1,5 @@
 package io.regionstore.monitoring.node;
 
-import io.regionstore.runtime.StoreException;
-import io.regionstore.runtime.ErrorCode;
-import java.util.stream.IntStream;
 import io.regionstore.coordination.CoordinatorAdmin;
 import io.regionstore.coordination.CoordinatorMessages.MemberRequest;
 import io.regionstore.coordination.CoordinatorSettings;
@@ -13,13 +10,16 @@ import io.regionstore.protocol.NodeMethods;
 import io.regionstore.protocol.NodeRole;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Transport;
+import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -84,7 +84,9 @@ final class CoordinatorLinkCheck {
         .thenApply(reasons -> reasons.stream().flatMap(List::stream).distinct().toList());
   }
 
-  /** {@code source} has just responded, so {@code UNAVAILABLE} is from 0.4.0, without the method. */
+  /**
+   * {@code source} has just responded, so {@code UNAVAILABLE} is from 0.4.0, without the method.
+   */
   private static CompletableFuture<List<String>> probePorts(
       Transport transport, NodeIdentity source, NodeIdentity target) {
     return transport

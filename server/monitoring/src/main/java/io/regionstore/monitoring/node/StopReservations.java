@@ -1,7 +1,5 @@
 package io.regionstore.monitoring.node;
 
-import java.util.stream.Stream;
-import java.util.List;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.coordination.CoordinationStore;
@@ -12,8 +10,10 @@ import io.regionstore.protocol.NodeRecord;
 import io.regionstore.protocol.NodeRoles;
 import io.regionstore.protocol.OperatorMethods;
 import io.regionstore.protocol.StopReservationRecord;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Lets one node of each role stop at a time, between its check and the end of its heartbeats. Those
@@ -47,7 +47,10 @@ final class StopReservations {
             stored -> {
               List<StopReservationRecord> records =
                   stored.stream()
-                      .map(it -> StoredMessages.parse(StopReservationRecord.parser(), it.value(), path))
+                      .map(
+                          it ->
+                              StoredMessages.parse(
+                                  StopReservationRecord.parser(), it.value(), path))
                       .flatMap(StopReservations::streamRecords)
                       .filter(record -> isActive(record, liveness) || isAbsent(record, liveness))
                       .toList();

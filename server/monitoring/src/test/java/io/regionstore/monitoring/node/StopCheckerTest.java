@@ -1,6 +1,5 @@
 package io.regionstore.monitoring.node;
 
-import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.coordination.CoordinatorAdmin;
@@ -18,6 +17,7 @@ import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -138,7 +138,8 @@ class StopCheckerTest extends NodeClusterFixture {
         .contains(serverNames);
     // The first region server runs the check.
     assertThat(listReasons("coordinator-2"))
-        .isEqualTo(serverNames.equals("region-server-1") ? List.of(UNVERIFIED_PORTS_REASON) : List.of());
+        .isEqualTo(
+            serverNames.equals("region-server-1") ? List.of(UNVERIFIED_PORTS_REASON) : List.of());
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.regionstore.region.transition;
 
-import io.regionstore.runtime.ErrorCode;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.fileservice.FileService;
@@ -16,6 +15,7 @@ import io.regionstore.region.core.Job;
 import io.regionstore.region.core.Region;
 import io.regionstore.region.maintenance.Flusher;
 import io.regionstore.region.recovery.LogReplayer;
+import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.TaskLimiter;

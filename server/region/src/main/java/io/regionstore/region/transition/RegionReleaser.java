@@ -95,7 +95,9 @@ public final class RegionReleaser {
         new Target(
             request.getTargetServerId(),
             address,
-            request.getRelayAddress().isEmpty() ? address : Address.parse(request.getRelayAddress()));
+            request.getRelayAddress().isEmpty()
+                ? address
+                : Address.parse(request.getRelayAddress()));
     var move = new Move(region, target, request.getIsDrain(), new CompletableFuture<>());
     var job = new Job();
     region.beginTransition(RegionState.MOVING, job);

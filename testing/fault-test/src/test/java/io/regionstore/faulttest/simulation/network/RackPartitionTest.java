@@ -1,21 +1,21 @@
 package io.regionstore.faulttest.simulation.network;
 
-import io.regionstore.client.TableDefinition;
-import io.regionstore.simulation.SimulatedNetwork;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.client.TableDefinition;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
 import io.regionstore.faulttest.simulation.SimulatedCluster;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.simulation.NetworkRule;
+import io.regionstore.simulation.SimulatedNetwork;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -378,7 +378,10 @@ class RackPartitionTest {
     List<String> keys = List.of("b", "c", "d");
     keys.forEach(script::splitAt);
     keys.forEach(key -> script.put(key, "value"));
-    script.simulation.getNetwork().dropMessages(NetworkRule.matchRequests(ClusterMethods.PREPARE_TAKEOVER));
+    script
+        .simulation
+        .getNetwork()
+        .dropMessages(NetworkRule.matchRequests(ClusterMethods.PREPARE_TAKEOVER));
     separateServerFromFirstRack(script, servers.get(1), addFileServers(script));
 
     servers.getFirst().getProcess().kill();
@@ -393,8 +396,14 @@ class RackPartitionTest {
   void opensRegionWhoseOwnersFailInBothRacks() {
     ScriptedCluster script = startBlockedReplay();
     List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
-    script.await(script.admin.createTable(TableDefinition.create("other").withFamily(ScriptedCluster.FAMILY)));
-    script.await(script.createClient().getAsyncTable("other").put("a", ScriptedCluster.FAMILY, "q", "value"));
+    script.await(
+        script.admin.createTable(
+            TableDefinition.create("other").withFamily(ScriptedCluster.FAMILY)));
+    script.await(
+        script
+            .createClient()
+            .getAsyncTable("other")
+            .put("a", ScriptedCluster.FAMILY, "q", "value"));
 
     servers.get(1).getProcess().kill();
     servers.forEach(Node::start);
@@ -440,7 +449,8 @@ class RackPartitionTest {
     List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
     SimulatedNetwork network = script.simulation.getNetwork();
     NetworkRule rule =
-        network.delayMessages(NetworkRule.matchRequests(ClusterMethods.REASSIGN_REGION), Duration.ofSeconds(9));
+        network.delayMessages(
+            NetworkRule.matchRequests(ClusterMethods.REASSIGN_REGION), Duration.ofSeconds(9));
     servers.getLast().start();
     script.simulation.runUntil(() -> rule.getMatchCount() > 0, Duration.ofMinutes(1));
 
