@@ -6,7 +6,6 @@ import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -67,12 +66,10 @@ public interface AsyncTable {
   CompletableFuture<Void> load(LoadFile file);
 
   /**
-   * As {@link #load}, and returns the key ranges that an earlier call had loaded. That excludes the
-   * calls with the same {@code ownOperationTimesNanos}, a thread-safe set to which each call adds.
+   * As {@link #load}, and returns the key ranges that a call with other {@code attempts} loaded.
    */
   @InternalApi
-  CompletableFuture<List<KeyRange>> loadAndListSkipped(
-      LoadFile file, Set<Long> ownOperationTimesNanos);
+  CompletableFuture<List<KeyRange>> loadAndListSkipped(LoadFile file, LoadAttempts attempts);
 
   /**
    * Deletes the rows in [startKey, endKey), at a cost per region and not per row. An empty key is

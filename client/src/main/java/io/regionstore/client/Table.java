@@ -5,7 +5,6 @@ import io.regionstore.client.internal.scan.ScanIterator;
 import io.regionstore.protocol.KeyRange;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.function.Consumer;
@@ -55,8 +54,8 @@ public final class Table {
   }
 
   @InternalApi
-  public List<KeyRange> loadAndListSkipped(LoadFile file, Set<Long> ownOperationTimesNanos) {
-    return caller.awaitWrite(() -> table.loadAndListSkipped(file, ownOperationTimesNanos));
+  public List<KeyRange> loadAndListSkipped(LoadFile file, LoadAttempts attempts) {
+    return caller.awaitWrite(() -> table.loadAndListSkipped(file, attempts));
   }
 
   public void deleteRange(byte[] startKey, byte[] endKey) {

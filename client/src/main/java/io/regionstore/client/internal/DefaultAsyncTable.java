@@ -15,6 +15,7 @@ import io.regionstore.client.ChangeStreamPage;
 import io.regionstore.client.ChangeToken;
 import io.regionstore.client.Condition;
 import io.regionstore.client.InvalidRequestException;
+import io.regionstore.client.LoadAttempts;
 import io.regionstore.client.LoadFile;
 import io.regionstore.client.PageReader;
 import io.regionstore.client.RequestRefusedException;
@@ -60,11 +61,9 @@ import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -159,15 +158,16 @@ final class DefaultAsyncTable implements AsyncTable {
     return submitOperation(
         file.getContent().getBytes().length,
         scope ->
-            FileLoad.start(router, file, new HashSet<>(), scope).thenAccept(skippedRanges -> {}));
+            FileLoad.start(router, file, new LoadAttempts(), scope)
+                .thenAccept(skippedRanges -> {}));
   }
 
   @Override
   public CompletableFuture<List<KeyRange>> loadAndListSkipped(
-      LoadFile file, Set<Long> ownOperationTimesNanos) {
+      LoadFile file, LoadAttempts attempts) {
     return submitOperation(
         file.getContent().getBytes().length,
-        scope -> FileLoad.start(router, file, ownOperationTimesNanos, scope));
+        scope -> FileLoad.start(router, file, attempts, scope));
   }
 
   @Override

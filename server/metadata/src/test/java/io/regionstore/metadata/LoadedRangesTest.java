@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class LoadedRangesTest {
@@ -97,6 +98,19 @@ class LoadedRangesTest {
     assertThat(isKnown(record, createRange(-1, 1, loadCount))).as("a new load").isFalse();
     assertThat(isKnown(record, createRange(-1, 1, 0))).as("a load without a time").isTrue();
     assertThat(isKnown(record, createRange(-1, 500, 0))).as("other keys").isFalse();
+  }
+
+  /** Of a discarded range, release 0.4.0 keeps only the operation time. */
+  @Test
+  @Tag("expected-failure")
+  void recognizesLoadThatPreviousReleaseHasDiscarded() {
+    LoadedRange discarded = createRange(1, 0, /* creationTimeMicros= */ 0);
+    RegionRecord record =
+        EMPTY_REGION.toBuilder()
+            .setDiscardedLoadTimeNanos(discarded.getOperationTimeNanos())
+            .build();
+
+    assertThat(isKnown(record, discarded)).isFalse();
   }
 
   private static boolean isKnown(RegionRecord record, LoadedRange range) {

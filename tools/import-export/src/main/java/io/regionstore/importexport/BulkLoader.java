@@ -3,6 +3,7 @@ package io.regionstore.importexport;
 import com.google.protobuf.ByteString;
 import io.regionstore.client.Cell;
 import io.regionstore.client.FamilyDefinition;
+import io.regionstore.client.LoadAttempts;
 import io.regionstore.client.LoadFile;
 import io.regionstore.client.LoadFileBuilder;
 import io.regionstore.client.RegionStoreException;
@@ -33,12 +34,10 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
+import java.util.PriorityQueue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
 
@@ -306,15 +305,19 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
 
   /** {@code rowCounts} has an element for each key of {@code file}. */
   private void countRows(LoadFile file, int[] rowCounts, List<KeyRange> skippedRanges) {
-    var rangesByStartKey = new TreeMap<ByteString, KeyRange>(KeyRange.KEY_ORDER);
-    skippedRanges.forEach(range -> rangesByStartKey.put(range.start(), range));
+    var remainingRanges =
+        new PriorityQueue<>(Comparator.comparing(KeyRange::start, KeyRange.KEY_ORDER));
+    remainingRanges.addAll(skippedRanges);
     ByteReader rows = file.getContent().openRows();
     for (int keyRowCount : rowCounts) {
       int keyLength = rows.readVarint();
       ByteString key = ByteString.copyFrom(rows.getArray(), rows.skipBytes(keyLength), keyLength);
       rows.skipBytes(rows.readVarint());
-      Map.Entry<ByteString, KeyRange> skipped = rangesByStartKey.floorEntry(key);
-      if (skipped != null && skipped.getValue().contains(key)) {
+      var remainingKeys = new KeyRange(key, ByteString.EMPTY);
+      while (!remainingRanges.isEmpty() && !remainingRanges.element().overlaps(remainingKeys)) {
+        remainingRanges.remove();
+      }
+      if (!remainingRanges.isEmpty() && remainingRanges.element().contains(key)) {
         skippedRowCount += keyRowCount;
       } else {
         addedRowCount += keyRowCount;
@@ -324,10 +327,10 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
 
   /** Returns the ranges that an earlier import had loaded. */
   private List<KeyRange> loadFile(LoadFile file) {
-    Set<Long> ownOperationTimesNanos = ConcurrentHashMap.newKeySet();
+    var attempts = new LoadAttempts();
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        List<KeyRange> skippedRanges = table.loadAndListSkipped(file, ownOperationTimesNanos);
+        List<KeyRange> skippedRanges = table.loadAndListSkipped(file, attempts);
         loadedFileCount++;
         return skippedRanges;
       } catch (RegionStoreException failure) {

@@ -2,6 +2,7 @@ package io.regionstore.client.internal.write;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.regionstore.client.LoadAttempts;
 import io.regionstore.client.LoadFile;
 import io.regionstore.client.internal.core.CallerScope;
 import io.regionstore.client.internal.core.Schema;
@@ -13,10 +14,8 @@ import io.regionstore.protocol.LoadRequest;
 import io.regionstore.protocol.LoadResponse;
 import io.regionstore.protocol.Rejection;
 import io.regionstore.rpc.Address;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -27,24 +26,22 @@ import java.util.concurrent.CompletableFuture;
 public final class FileLoad extends RangeWrite {
   private final LoadFileContent file;
   private final long creationTimeMicros;
-  private final Set<Long> ownOperationTimesNanos;
-  private final List<KeyRange> skippedRanges = new ArrayList<>();
+  private final LoadAttempts attempts;
   private LoadRequest.Mode mode = LoadRequest.Mode.CHECK_IF_DIVIDED;
 
-  private FileLoad(
-      TableRouter router, LoadFile file, Set<Long> ownOperationTimesNanos, CallerScope scope) {
+  private FileLoad(TableRouter router, LoadFile file, LoadAttempts attempts, CallerScope scope) {
     super(router, scope, "the file is partly loaded");
     this.file = file.getContent();
     this.creationTimeMicros = file.getCreationTimeMicros();
-    this.ownOperationTimesNanos = ownOperationTimesNanos;
+    this.attempts = attempts;
   }
 
-  /** Returns the ranges that an operation outside {@code ownOperationTimesNanos} had loaded. */
+  /** Returns the ranges that an operation outside {@code attempts} had loaded. */
   public static CompletableFuture<List<KeyRange>> start(
-      TableRouter router, LoadFile file, Set<Long> ownOperationTimesNanos, CallerScope scope) {
-    var load = new FileLoad(router, file, ownOperationTimesNanos, scope);
+      TableRouter router, LoadFile file, LoadAttempts attempts, CallerScope scope) {
+    var load = new FileLoad(router, file, attempts, scope);
     return load.writeRange(file.getContent().getRange())
-        .thenApply(unused -> List.copyOf(load.skippedRanges));
+        .thenApply(unused -> attempts.listSkippedRanges());
   }
 
   @Override
@@ -72,7 +69,7 @@ public final class FileLoad extends RangeWrite {
     long timeNanos = Long.MIN_VALUE;
     if (!isCheck) {
       timeNanos = operation.getOrGenerateId(router.context.operationIds).timeNanos();
-      ownOperationTimesNanos.add(timeNanos);
+      attempts.recordOperation(timeNanos);
     }
     LoadRequest request =
         LoadRequest.newBuilder()
@@ -110,12 +107,12 @@ public final class FileLoad extends RangeWrite {
       return operation.isBoundToTable();
     }
     mode = LoadRequest.Mode.APPLY;
-    if (response.getIsSkipped()
-        && !ownOperationTimesNanos.contains(response.getAppliedOperationTimeNanos())) {
+    if (response.getIsSkipped()) {
       ByteString resumeKey = response.getResumeKey();
-      skippedRanges.add(
+      attempts.recordSkip(
           new KeyRange(
-              operation.range.start(), resumeKey.isEmpty() ? operation.range.end() : resumeKey));
+              operation.range.start(), resumeKey.isEmpty() ? operation.range.end() : resumeKey),
+          response.getAppliedOperationTimeNanos());
     }
     return true;
   }

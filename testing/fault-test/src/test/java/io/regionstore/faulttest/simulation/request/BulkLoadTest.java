@@ -9,8 +9,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.client.BackupOptions;
+import io.regionstore.client.LoadAttempts;
 import io.regionstore.client.LoadFile;
 import io.regionstore.client.LoadFileBuilder;
+import io.regionstore.client.OutcomeUnknownException;
 import io.regionstore.client.Retention;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
@@ -33,7 +35,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -173,7 +174,7 @@ class BulkLoadTest {
     mergeRegions();
     load(createFile("other", "x"));
 
-    assertThat(script.await(script.table.loadAndListSkipped(file, new HashSet<>())))
+    assertThat(script.await(script.table.loadAndListSkipped(file, new LoadAttempts())))
         .containsExactly(file.getContent().getRange());
     assertThat(script.readVersions("b")).containsExactly("loaded");
   }
@@ -181,7 +182,7 @@ class BulkLoadTest {
   @Test
   void skipsRepetitionInCloneRestoredAndUndroppedTable(@TempDir Path directory) {
     LoadFile file = createFile("loaded", "b", "n");
-    assertThat(script.await(script.table.loadAndListSkipped(file, new HashSet<>()))).isEmpty();
+    assertThat(script.await(script.table.loadAndListSkipped(file, new LoadAttempts()))).isEmpty();
     script.await(script.table.deleteRow("b"));
     script.put("n", "later");
     script.await(script.admin.createSnapshot(TABLE, "snapshot"));
@@ -372,15 +373,33 @@ class BulkLoadTest {
   void reportsNoRangeOfOwnFailedCallAsSkipped() {
     LoadFile file = createFile("loaded", "b", "n");
     NetworkRule lostRequests = dropUpperPart();
-    var ownOperationTimesNanos = new HashSet<Long>();
-    assertThatThrownBy(
-            () -> script.await(script.table.loadAndListSkipped(file, ownOperationTimesNanos)))
+    var attempts = new LoadAttempts();
+    assertThatThrownBy(() -> script.await(script.table.loadAndListSkipped(file, attempts)))
         .hasMessageContaining("partly loaded");
     lostRequests.remove();
 
-    assertThat(script.await(script.table.loadAndListSkipped(file, ownOperationTimesNanos)))
-        .isEmpty();
-    assertThat(script.await(script.table.loadAndListSkipped(file, new HashSet<>()))).hasSize(2);
+    assertThat(script.await(script.table.loadAndListSkipped(file, attempts))).isEmpty();
+    assertThat(script.await(script.table.loadAndListSkipped(file, new LoadAttempts()))).hasSize(2);
+  }
+
+  @Test
+  void reportsEarlierRangeAsSkippedAfterOwnFailedCallHasContinuedIt() {
+    LoadFile file = createFile("loaded", "b", "n");
+    var earlierRange =
+        new KeyRange(file.getContent().getRange().start(), ByteString.copyFromUtf8("m"));
+    load(LoadFile.parse(file.getContent().narrowTo(earlierRange).getBytes()));
+    var replyCount = new AtomicInteger();
+    NetworkRule lostReplies =
+        network.dropMessages(
+            NetworkRule.matchReplies(DataMethods.LOAD).and(_ -> replyCount.incrementAndGet() > 1));
+    var attempts = new LoadAttempts();
+    assertThatThrownBy(() -> script.await(script.table.loadAndListSkipped(file, attempts)))
+        .isInstanceOf(OutcomeUnknownException.class);
+    lostReplies.remove();
+    assertThat(script.get("n")).contains("loaded");
+
+    assertThat(script.await(script.table.loadAndListSkipped(file, attempts)))
+        .containsExactly(earlierRange);
   }
 
   @Test
