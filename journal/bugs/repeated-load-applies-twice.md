@@ -22,7 +22,7 @@ The last two stages are one element of `loaded_ranges`, which 0.4.0 passes throu
 **Cost.** A record can have about 128 KiB of ranges and 128 KiB of ids. After 8,448 loads, a region can reject loads without a creation time: those of 0.4.0's client, and ids that start with no time.
 `LoadFile.toByteArray` has a new header, which 0.4.0's client cannot parse.
 
-**Remains.** What 0.4.0 had already discarded, or omitted from a snapshot, is unknown. Rejecting every load without a time in such a region would stop the programs that work today.
+**Remains.** What 0.4.0 had already discarded, or omitted from a snapshot, is unknown. Rejecting every load without a time in such a region would stop the programs that work today, and a snapshot of 0.4.0 has no trace of its loads. `LoadedRangesTest#recognizesLoadThatPreviousReleaseHasDiscarded` is the expected failure.
 
 **Tests.** `LoadedRangesTest`, and three cases of `BulkLoadTest`, with the mutants `discarded-load` and `snapshot-loaded-ranges`. `rejectsDelayedDuplicateWhoseRangeWasDiscarded` now uses long keys, so that its range is still discarded.
 

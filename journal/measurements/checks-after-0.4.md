@@ -5,8 +5,8 @@ Each bug that they found has an entry in [bugs/](../README.md#bugs). The fixes o
 
 ## Rolling upgrade
 
-`scripts/test-rolling-upgrade` ran from 0.4.0 at 1,000 rows/s for 7 minutes, shortly before the last fixes of partitions and of repair. It killed a region server of each build, upgraded, downgraded, and began the second upgrade.
-No operation failed, and the audit of 447,171 rows found no violation. The load was too short for the overloaded machine, so the script ended with an error once the load had dropped its table. The steps after the second upgrade did not run.
+`scripts/test-rolling-upgrade` ran from 0.4.0 to `c3bc53c3` at 1,000 rows/s for 14 minutes. It upgraded, downgraded, upgraded again, and finalized while it killed the master.
+No operation failed, the write p99 was 29.5 ms, and the audit of 877,653 rows found no violation. An earlier run of 7 minutes on an overloaded machine had ended with an error, because its load finished before the second upgrade.
 
 ## Not measured
 
@@ -19,12 +19,10 @@ These come from reading the code. None was reproduced.
 
 ### Backups, replication and loads
 
-- A region server of 0.4.0 discards the summary of earlier loads first, so a load from before the end of a rolling upgrade can apply twice. The changelog's checklist has the avoidance.
 - A restore's clone and `createReplica` send no drop count.
-- A resumed import that also retries a file can count earlier rows as its own, in its report.
+- A resumed import [can count earlier rows as its own](../bugs/resumed-import-counts-earlier-rows.md) after a merge, in its report.
 - A confirmed time that is behind lowers a stream's start for good, so a consumer can then start before the stream without an error.
 - Range deletes locked their keys for 2 to 3 s without an outage, and twice for over a minute in a restart on overloaded CPUs. That was seen, but not traced.
-- After any earlier relaxation of an age limit, `promote` is refused during every copy, also one that only follows an expired stream.
 
 ### Clocks
 
@@ -63,3 +61,4 @@ These come from reading the code. None was reproduced.
 - Takeovers without followers are no regression. In `fault-test recovery --rate 2000 --trials 8 --scenarios region-server-killed` on 6 CPUs, no region went to a follower in 2 trials of 0.4.0 and in 1 of `e8506b83`. The longest stalls were 391 and 387 ms.
   A follower covers a range only once the rows from before its subscription are flushed. Each trial kills a follower of the next victims, and that rate causes hardly any flush. With `--set region.flush-size=2MiB`, every region went to a follower in all 6 trials of a later build. The earlier stalls of 0.8 s, on a busy machine, did not recur.
 - `node check-stop` need not probe the coordinators' client ports. No server of this release or of 0.4.0 connects to them: `ZooKeeperStore` uses the RPC port, and only the fault test opens a ZooKeeper session.
+- After any earlier relaxation of an age limit, `promote` is refused during every copy. By the code, a segment does not record why it is being copied, so a promotion would be a guess. `--allow-incomplete` overrides the refusal, and no row is lost.

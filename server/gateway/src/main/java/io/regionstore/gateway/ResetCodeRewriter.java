@@ -78,8 +78,8 @@ final class ResetCodeRewriter extends ChannelOutboundHandlerAdapter {
   }
 
   /**
-   * Inserts the rewriter between TLS and HTTP/2, and adds a {@link HalfClosedStreamResetter}, once
-   * gRPC has negotiated the protocol.
+   * Inserts the rewriter between TLS and HTTP/2, and adds a {@link HalfClosedStreamResetter} and a
+   * {@link DataFrameCopier}, once gRPC has negotiated the protocol.
    */
   private static final class Installer extends ChannelInboundHandlerAdapter {
     @Override
@@ -89,6 +89,7 @@ final class ResetCodeRewriter extends ChannelOutboundHandlerAdapter {
       if (http2 != null && !context.isRemoved()) {
         context.pipeline().addBefore(http2.name(), null, new ResetCodeRewriter()).remove(this);
         HalfClosedStreamResetter.addToConnection(http2);
+        DataFrameCopier.addToConnection(http2);
       }
     }
   }

@@ -23,6 +23,8 @@ import io.grpc.Status;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.ReflectiveChannelFactory;
 import io.netty.channel.ServerChannel;
 import io.regionstore.rpc.NettyRuntime;
@@ -31,8 +33,10 @@ import io.regionstore.runtime.WeightedSemaphore;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -60,6 +64,8 @@ class BoundedCallTest {
   private final AtomicLong deliveredBytes = new AtomicLong();
   private final AtomicLong completedReadCount = new AtomicLong();
   private final AtomicLong pendingBytes = new AtomicLong();
+  private final UnpooledByteBufAllocator allocator =
+      new UnpooledByteBufAllocator(/* preferDirect= */ true);
   private Server server;
   private ManagedChannel channel;
 
@@ -102,6 +108,7 @@ class BoundedCallTest {
             .channelFactory(() -> ResetCodeRewriter.addToConnections(channelFactory.newChannel()))
             .bossEventLoopGroup(runtime.getNettyEventLoop())
             .workerEventLoopGroup(runtime.getNettyEventLoop())
+            .withChildOption(ChannelOption.ALLOCATOR, allocator)
             .directExecutor()
             .maxInboundMessageSize(RequestLimits.MAX_DATA_REQUEST_BYTES)
             .addStreamTracerFactory(RequestTracer.FACTORY)
@@ -142,6 +149,43 @@ class BoundedCallTest {
     assertThat(deliveredBytes)
         .hasValue((long) requestBytes * Collections.frequency(remainingCodes, Status.Code.OK));
     awaitEmptyPools();
+  }
+
+  /** The frames of an unknown type replace those of other streams, which need flow control. */
+  @Test
+  void retainsNoOtherFramesWithPartOfRequest() throws Exception {
+    int partCount = 60;
+    int partBytes = 1 << 10;
+    byte[] request =
+        MutateRowRequest.newBuilder()
+            .setRowKey(ByteString.copyFrom(new byte[partCount * partBytes]))
+            .build()
+            .toByteArray();
+    ByteBuffer message =
+        ByteBuffer.allocate(5 + request.length)
+            .put((byte) 0)
+            .putInt(request.length)
+            .put(request)
+            .flip();
+    try (var connection = new RawConnection(server.getPort())) {
+      connection.startCall(BigtableGrpc.getMutateRowMethod());
+      connection.awaitProcessing();
+      var part = new byte[partBytes];
+      for (int index = 0; index < partCount; index++) {
+        message.get(part);
+        connection.sendData(part, /* isLast= */ false);
+        connection.sendIgnoredFrames(4);
+      }
+      connection.awaitProcessing();
+
+      assertThat(allocator.metric().usedDirectMemory())
+          .isBetween((long) partCount * partBytes, 1L << 19);
+      connection.sendData(
+          Arrays.copyOfRange(message.array(), message.position(), message.limit()),
+          /* isLast= */ true);
+      connection.awaitProcessing();
+      assertThat(deliveredBytes).hasValue((long) partCount * partBytes);
+    }
   }
 
   @Test
