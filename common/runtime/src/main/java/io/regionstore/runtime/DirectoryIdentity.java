@@ -51,30 +51,30 @@ public final class DirectoryIdentity {
 
   /**
    * Throws if the path names another directory, or none. Never throws {@link NoSuchFileException},
-   * which callers take for the absence of their file. That is the cause if an empty disk has
-   * replaced the directory.
+   * which callers take for the absence of their file. That is the cause if another disk has
+   * replaced the directory at its mount point.
    */
   public void checkDirectory(String roleName) throws IOException {
     if (!isSameDirectory()) {
       throw new IOException(
           "%s is no longer the directory that the %s started on: mount that disk again, or restart the %s"
               .formatted(directory, roleName, roleName),
-          isReplacedByEmptyDirectory() ? new NoSuchFileException(markerPath.toString()) : null);
+          isReplacedByOtherDisk() ? new NoSuchFileException(markerPath.toString()) : null);
     }
   }
 
   /**
-   * Returns whether the marker is absent below the same mount point as before, and not just because
-   * the directory was renamed. A directory that an unmount has uncovered has another mount point.
+   * Returns whether the path is below the same mount point as before, and has not changed just
+   * because the directory was renamed. A directory that an unmount has uncovered has another mount
+   * point.
    */
-  private boolean isReplacedByEmptyDirectory() {
+  private boolean isReplacedByOtherDisk() {
     try {
       Path ancestor = directory.toAbsolutePath();
       while (Files.notExists(ancestor)) {
         ancestor = requireNonNull(ancestor.getParent());
       }
-      return Files.notExists(markerPath)
-          && findMountPoint(ancestor).equals(mountPoint)
+      return findMountPoint(ancestor).equals(mountPoint)
           && (Files.exists(directory) || !readParentValues().equals(parentValues));
     } catch (IOException exception) {
       return false;

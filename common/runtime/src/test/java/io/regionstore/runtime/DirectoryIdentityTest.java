@@ -10,7 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The cause of a failed check tells whether an empty disk has replaced the directory. */
+/** The cause of a failed check tells whether another disk has replaced the directory. */
 class DirectoryIdentityTest {
   @TempDir private Path root;
   private Path directory;
@@ -27,6 +27,16 @@ class DirectoryIdentityTest {
   void reportsEmptyDiskThatLacksDirectory() throws IOException {
     Files.move(root.resolve("disk"), root.resolve("removed"));
     Files.createDirectory(root.resolve("disk"));
+
+    assertThatThrownBy(() -> identity.checkDirectory("server"))
+        .hasCauseInstanceOf(NoSuchFileException.class);
+  }
+
+  /** As after the removal of a blank mount on which the server has restarted. */
+  @Test
+  void reportsOtherDiskThatHasItsOwnMarker() throws IOException {
+    Files.move(root.resolve("disk"), root.resolve("removed"));
+    Files.createFile(Files.createDirectories(directory).resolve("lock"));
 
     assertThatThrownBy(() -> identity.checkDirectory("server"))
         .hasCauseInstanceOf(NoSuchFileException.class);

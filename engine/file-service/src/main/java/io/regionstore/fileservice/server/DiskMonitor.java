@@ -66,7 +66,10 @@ final class DiskMonitor {
     return Optional.ofNullable(failureReason);
   }
 
-  /** Completes once the disk has returned empty, from which only a restart recovers. */
+  /**
+   * Completes once the disk has returned empty or has been replaced, from which only a restart
+   * recovers.
+   */
   CompletableFuture<StoreException> getDiskLoss() {
     return diskLoss;
   }
@@ -112,7 +115,7 @@ final class DiskMonitor {
       diskLoss.complete(
           new StoreException(
               ErrorCode.UNAVAILABLE,
-              "the disk has returned empty, so the file server exits for a restart"));
+              "the disk has returned empty or has been replaced, so the file server exits for a restart"));
     }
   }
 
