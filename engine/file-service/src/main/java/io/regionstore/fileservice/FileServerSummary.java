@@ -21,6 +21,8 @@ public record FileServerSummary(
   public enum State {
     SERVING,
     FULL,
+    /** It takes no files until earlier servers have recorded its registration. */
+    JOINING,
     DECOMMISSIONING,
     DISK_FAILED,
     UNREACHABLE
@@ -44,6 +46,9 @@ public record FileServerSummary(
     }
     if (status.getIsDecommissioning()) {
       return State.DECOMMISSIONING;
+    }
+    if (status.getIsJoining()) {
+      return State.JOINING;
     }
     return status.getAcceptsStoreFiles() ? State.SERVING : State.FULL;
   }

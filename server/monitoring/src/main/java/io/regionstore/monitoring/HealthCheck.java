@@ -141,6 +141,8 @@ final class HealthCheck {
     checkFileServers(snapshot, FileServerSummary.State.UNREACHABLE, "the master cannot reach");
     checkFileServers(snapshot, FileServerSummary.State.DISK_FAILED, "the disk has failed on");
     checkFileServers(snapshot, FileServerSummary.State.FULL, "the disk is full on");
+    checkFileServers(
+        snapshot, FileServerSummary.State.JOINING, "absent file servers delay the join of");
   }
 
   private void checkFileServers(

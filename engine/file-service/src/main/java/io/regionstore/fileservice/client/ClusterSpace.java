@@ -97,6 +97,7 @@ final class ClusterSpace {
         directory.getServers().stream()
             .filter(RemoteServer::isOperational)
             .filter(it -> !it.getStatus().orElseThrow().getIsDecommissioning())
+            .filter(it -> !it.getStatus().orElseThrow().getIsJoining())
             .collect(Collectors.partitioningBy(hasSpace));
     long domainCount =
         requireNonNull(serversByAcceptance.get(true)).stream()
