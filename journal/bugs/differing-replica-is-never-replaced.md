@@ -4,13 +4,18 @@ A model's review of the documented limits listed this. On real processes, one re
 
 **Cause.** The conversion failed its parity check at every inventory, and the file service could not tell which replica was right.
 
-**Fix.** After a failed parity check, `check` warns, and the master streams each replica through `ChecksumScanner`, which verifies all block checksums and footers. If one replica passes, those that fail are marked as damaged, and ordinary repair replaces them.
+**First fix.** After a failed parity check, `check` warns, and the master streams each replica through `ChecksumScanner`, which verifies all block checksums and footers. If one replica passes, those that fail are marked as damaged, and ordinary repair replaces them.
 The rejected shards are deleted at once. The next attempt would otherwise reuse them, and a restore from unlisted shards could.
 
 **Rejected by reasoning.** Deleting the replica that differs from the other two: repair may have copied the wrong one, and the minority is then the only right copy.
 
 **Cost.** The master reads three replicas for each rejected conversion, one file at a time and within the repair rate. That was not measured. A file server of 0.4.0 cannot mark a replica, so the warning stays until its upgrade.
 
-**What remains.** Only a conversion compares replicas. In a file that is not due for one, the wrong replica stays, and a read of that block from it fails its checksum. If no replica passes, the warning stays, and nothing is replaced.
+**Second fix.** Only a conversion compared replicas, so in any other file the wrong replica stayed, `check` was silent, and reads of that block failed. The file servers now run the scanner themselves, also while they scrub, and report failures in their inventories. The master reads no replica any more.
+A read that fails a block checksum tries each replica alone, or omits each shard, and asks the servers to verify the file. So does a compaction. A log replay that finds corruption asks too, and a later attempt reads the repaired segment.
 
-**Tests.** `ConversionTest#reportsAndReplacesReplicaThatDiffersUnderValidPageChecksums` was the expected failure, and now has cases with one and two wrong replicas. `ChecksumScannerTest` inverts every byte of a file. `ConversionTest#replacesDifferingReplicaOfFileThatIsNotConverted` is the expected failure.
+**Cost.** The scrubber computes a second checksum. A block that is wrong in all copies is read up to ten times. Neither was measured.
+
+**What remains.** If no replica passes, the warning stays, and nothing is replaced. Reads avoid a wrong shard, but only the rebuild of another shard replaces it.
+
+**Tests.** `ConversionTest#reportsAndReplacesReplicaThatDiffersUnderValidPageChecksums` and `#replacesDifferingReplicaOfFileThatIsNotConverted` were the expected failures. `DifferingReplicaTest` scans, compacts and replays with one right replica. `ChecksumScannerTest` and `SegmentScannerTest` invert every byte of a file.

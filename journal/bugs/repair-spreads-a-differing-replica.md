@@ -5,10 +5,24 @@ Afterwards all three replicas had the wrong byte, `check` was clean, and the get
 
 **Cause.** A damaged replica remains a source for repair, because page checksums normally reject its bad pages. Here all pages were valid, so its copies counted as intact, and the correct replicas were deleted as surplus.
 
-**Fix.** A replica that is marked for its block checksums rejects reads for repair. Clients can still read its other blocks.
+**First fix.** A replica that is marked for its block checksums rejects reads for repair. Clients can still read its other blocks. Only a conversion set that mark, so repair still spread an unmarked replica.
 
-**Cost.** While only the marked replica is available, the file gets no further copy. If the other two are lost for good, that lasts until its server restarts. Nothing was measured.
+**Second fix.** A replica that may be right is unlisted only after its replacement has passed the checksums in its content (`ReplicaVerifier`). If no replica passes, the absent ones stay listed, and win when they return.
+The file servers scan their own replicas, for store files and log segments alike.
 
-**What remains.** The mark is in memory, and only a conversion sets it. Repair still spreads a wrong replica without a mark. A fix has to verify the block checksums of a single source before the absent replicas are unlisted. It was not attempted, for lack of time to test such a change to every repair.
+The same mistake was in the conversion. If two replicas rejected its reads, all shards came from the wrong one and satisfied the parity equations. So it now verifies all replicas first.
 
-**Tests.** `ConversionTest#copiesNothingFromMarkedReplicaWhileCorrectOnesAreAbsent`, with the mutant `replica-invalid-content-source`. `#keepsCorrectReplicasWhileOnlyUnmarkedDifferingOneIsAvailable` is the expected failure.
+**Rejected by reasoning.** Verifying through the master, as the first version did, would limit all repair to one network link. Rejecting a copy that fails its checksums would never repair or drain a file whose replicas are all wrong, or that its writer left incomplete.
+
+**A trap.** The scanner rejected every restored file in which zeros replace a packed store file. A block's checksum may start with zeros too, so it now tries each of the five possible starts.
+
+**Cost.** A target reads each copy back once, and a conversion reads the three replicas once more, all from local disks and unthrottled. While only a marked replica is available, the file gets no further copy. If the other two are lost for good, that lasts until its server restarts. No rate was measured.
+
+**Tests.** In `ConversionTest`, `#keepsCorrectReplicasWhileOnlyUnmarkedDifferingOneIsAvailable` was the expected failure. `#replacesNoReplicaWithCopyOfDifferingOne`, `#convertsNoDifferingReplicaWhileOthersRejectReadsForRepair` and `#drainsServerAlthoughNoReplicaPassesItsChecksums` cover the other triggers. The mutants are `replica-*`.
+
+## What remains
+
+A copy on a file server of 0.4.0 cannot be verified, and counts as right.
+
+A backup copies the bytes of one replica without verifying a block. `DifferingReplicaTest#backsUpCorrectReplica` is the expected failure. Two fixes were considered, and neither was tried.
+Only the copying process sees a file's chunks in order, and that can be a client, which lacks the storage engine. A verification on the file servers before each copy would multiply a backup's disk reads beyond its rate limit.

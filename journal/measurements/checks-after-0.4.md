@@ -32,9 +32,6 @@ These come from reading the code. None was reproduced.
 
 ### Masters and the file service
 
-- After a temporary blank mount over an intact disk, a file server restarted on the blank one, and stayed failed after its removal until another restart. That was seen once.
-- A joining file server is listed as `full`, and `check` does not name it.
-- A read that fails a block checksum tries no other replica. Without a quorum and a cached record, a corrupt leftover replica hides intact shards, and a log replay can take that for permanent.
 - A wrong replica on a file server of 0.4.0 cannot be marked, so each conversion builds and deletes all shards.
 - Small replay spills took a disk that a coordinator shares to 0 free bytes. No coordinator failed within 60 s.
 - Once, a paused region server refused connections afterwards, with `master.failure-timeout=300s`. Its log was not kept.

@@ -16,6 +16,8 @@ import io.regionstore.fileservice.wire.InventoryRequest;
 import io.regionstore.fileservice.wire.InventoryResponse;
 import io.regionstore.fileservice.wire.NoContent;
 import io.regionstore.fileservice.wire.ServerStatus;
+import io.regionstore.fileservice.wire.VerifyRequest;
+import io.regionstore.fileservice.wire.VerifyResponse;
 import io.regionstore.fileservice.wire.WriterRequest;
 import io.regionstore.rpc.Codec;
 import io.regionstore.rpc.RpcMethod;
@@ -72,6 +74,15 @@ public final class FileMethods {
   /** Reports that a replica fails the checksums in its content. Release 0.4.0 lacks it. */
   public static final RpcMethod<FileRequest, NoContent> MARK_DAMAGED =
       defineMethod(385, "MarkReplicaDamaged", TrafficClass.CONTROL, FileRequest.parser());
+
+  /** Fails with {@code NOT_FOUND} or {@code CORRUPTED} if the server lacks any of the bytes. */
+  public static final RpcMethod<VerifyRequest, VerifyResponse> VERIFY_CONTENT =
+      RpcMethod.ofProtobuf(
+          386,
+          "VerifyReplicaContent",
+          TrafficClass.CONTROL,
+          VerifyRequest.parser(),
+          VerifyResponse.parser());
 
   /** Deletes the replica if the catalog, which the server reads itself, does not list it. */
   public static final RpcMethod<FileRequest, NoContent> DELETE_IF_UNLISTED =
@@ -143,6 +154,7 @@ public final class FileMethods {
                 DELETE,
                 DELETE_IF_UNLISTED,
                 MARK_DAMAGED,
+                VERIFY_CONTENT,
                 LIST_REPLICAS,
                 STORE_CATALOG_VERSION));
     for (WriterMethods writer : List.of(LOG_SEGMENT_WRITER, STORE_FILE_WRITER)) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Replicated append-only files, as their users see them.
@@ -56,6 +57,20 @@ public interface FileService {
    * the file was deleted.
    */
   CompletableFuture<byte[]> read(long fileId, long offset, int length);
+
+  /**
+   * As {@link #read}, and applies {@code decoder}. If that throws {@code CORRUPTED}, it is applied
+   * to the same range from each other replica or combination of shards.
+   */
+  default <T> CompletableFuture<T> readAndDecode(
+      long fileId, long offset, int length, Function<byte[], T> decoder) {
+    return read(fileId, offset, length).thenApply(decoder);
+  }
+
+  /**
+   * Has repair replace those replicas of a sealed file that fail the checksums in their content.
+   */
+  default void requestVerification(long fileId) {}
 
   /**
    * Fences the file's writer, seals the file unless it is sealed, and returns its length. That

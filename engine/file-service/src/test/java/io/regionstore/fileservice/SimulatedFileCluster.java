@@ -37,6 +37,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** File servers and clients in one simulation, with the steps that tests share. */
 public final class SimulatedFileCluster {
@@ -61,6 +62,7 @@ public final class SimulatedFileCluster {
     public CompletableFuture<Void> beginStart() {
       process = simulation.startProcess(name, address, settings);
       server = new FileServer(process.getContext(), disk, journalDisk);
+      server.setScannerFactory(() -> scannerFactory.get());
       return server.start();
     }
 
@@ -181,6 +183,7 @@ public final class SimulatedFileCluster {
   public final Simulation simulation;
   public final List<Node> nodes = new ArrayList<>();
   public Settings clientSettings = new Settings(Map.of());
+  public Supplier<ContentScanner> scannerFactory = () -> ContentScanner.ACCEPT_ALL;
   private final Settings serverSettings;
   private int clientCount;
 

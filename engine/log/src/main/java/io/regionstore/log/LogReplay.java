@@ -99,6 +99,13 @@ final class LogReplay {
                   segments.stream().flatMap(Optional::stream).toList(),
                   startIndex < 0 ? logRecord.getTruncatedLsn() : start.batchLsn() - 1);
               return decodeRemainingChunks();
+            })
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null && StoreException.getCode(failure) == ErrorCode.CORRUPTED) {
+                // Another replica may have the right bytes, which a later replay then reads.
+                logRecord.getSegmentIdsList().forEach(fileService::requestVerification);
+              }
             });
   }
 

@@ -13,6 +13,7 @@ import io.regionstore.monitoring.MeteredTransport;
 import io.regionstore.monitoring.Monitoring;
 import io.regionstore.monitoring.history.ClusterHistory;
 import io.regionstore.monitoring.node.NodeServices;
+import io.regionstore.region.core.ReplicaScanner;
 import io.regionstore.regionserver.ShardedRegionServer;
 import io.regionstore.rpc.Address;
 import io.regionstore.rpc.Credential;
@@ -210,9 +211,12 @@ record RoleFactory(
     Disk dataDisk = openDisk(dataDirectory);
     Path journalDirectory =
         dataDirectory.resolve(context.settings().get(FileServiceSettings.JOURNAL_DIRECTORY));
-    return Files.exists(journalDirectory) && Files.isSameFile(journalDirectory, dataDirectory)
-        ? new FileServer(context, dataDisk)
-        : new FileServer(context, dataDisk, openDisk(journalDirectory));
+    FileServer server =
+        Files.exists(journalDirectory) && Files.isSameFile(journalDirectory, dataDirectory)
+            ? new FileServer(context, dataDisk)
+            : new FileServer(context, dataDisk, openDisk(journalDirectory));
+    server.setScannerFactory(ReplicaScanner::new);
+    return server;
   }
 
   private Disk openDisk(Path directory) {

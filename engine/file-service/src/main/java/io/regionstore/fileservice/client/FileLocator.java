@@ -38,17 +38,20 @@ final class FileLocator {
   private static final int MAX_CONCURRENT_SEARCHES = 64;
   private static final int MAX_DERIVED_RECORD_COUNT = 10_000;
 
-  /** A record for reads. If {@code isDerived}, it lists only the holders that have responded. */
-  record LocatedFile(FileRecord file, boolean isDerived) {
+  /**
+   * A record for reads. If {@code isDerived}, it lists only the holders that have responded, and
+   * may be of a leftover layout. {@code otherLayouts} then has the records of the other ones.
+   */
+  record LocatedFile(FileRecord file, boolean isDerived, List<FileRecord> otherLayouts) {
     static LocatedFile fromCatalog(FileRecord file) {
-      return new LocatedFile(file, false);
+      return new LocatedFile(file, false, List.of());
     }
   }
 
   /** A server's replica or shard. It may be damaged, because reads verify each page. */
   private record Copy(String serverName, long replicaId, long length) {}
 
-  private record DerivedRecord(FileRecord file, long catalogRetryNanos) {}
+  private record DerivedRecord(LocatedFile located, long catalogRetryNanos) {}
 
   private final EventLoop loop;
   private final ServerDirectory directory;
@@ -70,12 +73,12 @@ final class FileLocator {
   /** Returns a record for a read that ends at {@code endOffset}, if possible without a call. */
   CompletableFuture<LocatedFile> getFile(long fileId, long endOffset) {
     DerivedRecord derived = derivedRecords.isEmpty() ? null : derivedRecords.get(fileId);
-    if (derived != null && endOffset <= derived.file().getSealedLength()) {
+    if (derived != null && endOffset <= derived.located().file().getSealedLength()) {
       if (loop.getMonotonicNanos() - derived.catalogRetryNanos() >= 0) {
-        putDerivedRecord(fileId, derived.file());
+        putDerivedRecord(fileId, derived.located());
         var _ = readCatalog(fileId);
       }
-      return completedFuture(new LocatedFile(derived.file(), true));
+      return completedFuture(derived.located());
     }
     return cache
         .findCachedFile(fileId)
@@ -104,12 +107,12 @@ final class FileLocator {
             .thenCompose(_ -> findCopies(fileId))
             .thenCompose(
                 copies -> {
-                  Optional<FileRecord> derived = deriveRecord(fileId, endOffset, copies);
+                  Optional<LocatedFile> derived = deriveRecord(fileId, endOffset, copies);
                   if (derived.isEmpty() || result.isDone()) {
                     return load.exceptionallyCompose(failure -> getCachedFile(fileId, failure));
                   }
                   putDerivedRecord(fileId, derived.get());
-                  return completedFuture(new LocatedFile(derived.get(), true));
+                  return completedFuture(derived.get());
                 }),
         result);
     return result;
@@ -134,7 +137,7 @@ final class FileLocator {
             });
   }
 
-  private void putDerivedRecord(long fileId, FileRecord file) {
+  private void putDerivedRecord(long fileId, LocatedFile file) {
     derivedRecords.put(
         fileId,
         new DerivedRecord(file, loop.getMonotonicNanos() + CATALOG_RETRY_INTERVAL.toNanos()));
@@ -177,13 +180,18 @@ final class FileLocator {
   }
 
   /** Prefers replicas, because the shards beside them may be from a rejected conversion. */
-  private static Optional<FileRecord> deriveRecord(long fileId, long endOffset, List<Copy> copies) {
-    return Stream.concat(
-            deriveReplicatedRecord(fileId, copies).stream(),
-            Arrays.stream(ErasureCode.values())
-                .flatMap(code -> deriveShardedRecord(fileId, code, copies).stream()))
-        .filter(file -> endOffset <= file.getSealedLength())
-        .findFirst();
+  private static Optional<LocatedFile> deriveRecord(
+      long fileId, long endOffset, List<Copy> copies) {
+    List<FileRecord> layouts =
+        Stream.concat(
+                deriveReplicatedRecord(fileId, copies).stream(),
+                Arrays.stream(ErasureCode.values())
+                    .flatMap(code -> deriveShardedRecord(fileId, code, copies).stream()))
+            .filter(file -> endOffset <= file.getSealedLength())
+            .toList();
+    return layouts.stream()
+        .findFirst()
+        .map(file -> new LocatedFile(file, true, layouts.subList(1, layouts.size())));
   }
 
   /** A replica may be incomplete. It then rejects a read beyond its end. */

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -165,6 +166,17 @@ public final class FileServiceClient implements FileService {
   @Override
   public CompletableFuture<byte[]> read(long fileId, long offset, int length) {
     return reader.read(fileId, offset, length);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> readAndDecode(
+      long fileId, long offset, int length, Function<byte[], T> decoder) {
+    return reader.readAndDecode(fileId, offset, length, decoder);
+  }
+
+  @Override
+  public void requestVerification(long fileId) {
+    reader.requestVerification(fileId);
   }
 
   @Override

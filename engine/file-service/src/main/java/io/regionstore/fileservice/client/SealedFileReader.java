@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Reads any range of a sealed file, from its replicas or its shards. */
@@ -31,6 +32,7 @@ final class SealedFileReader {
   private final FileLocator locator;
   private final HedgedReader reader;
   private final ShardReader shardReader;
+  private final AlternativeReader alternativeReader;
 
   SealedFileReader(
       ProcessContext context,
@@ -46,15 +48,55 @@ final class SealedFileReader {
     this.locator = new FileLocator(environment.getEventLoop(), directory, cache);
     this.reader = new HedgedReader(context, directory, cache);
     this.shardReader = new ShardReader(environment, directory, cache);
+    this.alternativeReader = new AlternativeReader(environment.getEventLoop(), directory);
+  }
+
+  <T> CompletableFuture<T> readAndDecode(
+      long fileId, long offset, int length, Function<byte[], T> decoder) {
+    return read(fileId, offset, length)
+        .thenCompose(
+            bytes -> {
+              try {
+                return completedFuture(decoder.apply(bytes));
+              } catch (StoreException failure) {
+                return AlternativeReader.isCorruption(failure)
+                    ? decodeAlternatives(fileId, offset, length, decoder, failure)
+                    : failedFuture(failure);
+              }
+            });
+  }
+
+  void requestVerification(long fileId) {
+    Futures.logFailure(
+        cache
+            .getFile(fileId)
+            .thenAccept(file -> alternativeReader.requestVerification(fileId, file)),
+        "verifying fileId=" + fileId);
+  }
+
+  private <T> CompletableFuture<T> decodeAlternatives(
+      long fileId, long offset, int length, Function<byte[], T> decoder, Throwable corruption) {
+    return locateFile(fileId, offset + length)
+        .thenCompose(
+            located ->
+                alternativeReader.readAlternatives(
+                    fileId,
+                    located.file(),
+                    corruption,
+                    file ->
+                        readRange(completedFuture(file), fileId, offset, length)
+                            .thenApply(decoder)));
+  }
+
+  /** A master needs the coordinators anyway, and names the awaited servers from their records. */
+  private CompletableFuture<LocatedFile> locateFile(long fileId, long endOffset) {
+    return isMetadata
+        ? cache.getFile(fileId).thenApply(LocatedFile::fromCatalog)
+        : locator.getFile(fileId, endOffset);
   }
 
   CompletableFuture<byte[]> read(long fileId, long offset, int length) {
-    // A master needs the coordinators anyway, and names the awaited servers from their records.
-    CompletableFuture<LocatedFile> file =
-        isMetadata
-            ? cache.getFile(fileId).thenApply(LocatedFile::fromCatalog)
-            : locator.getFile(fileId, offset + length);
-    return readLocatedRange(file, fileId, offset, length)
+    return readLocatedRange(locateFile(fileId, offset + length), fileId, offset, length)
         .exceptionallyCompose(
             failure ->
                 StoreException.getCode(failure) == ErrorCode.CORRUPTED
@@ -84,6 +126,11 @@ final class SealedFileReader {
         located -> {
           CompletableFuture<byte[]> content =
               readRange(completedFuture(located.file()), fileId, offset, length);
+          for (FileRecord otherLayout : located.otherLayouts()) {
+            content =
+                content.exceptionallyCompose(
+                    _ -> readRange(completedFuture(otherLayout), fileId, offset, length));
+          }
           return located.isDerived()
               ? content.exceptionallyCompose(
                   failure -> readWithCachedRecord(fileId, offset, length, failure))

@@ -46,18 +46,18 @@ final class FileConverter {
       ProcessContext context,
       ServerDirectory directory,
       ReferenceSource references,
-      ShardMover mover) {
+      ShardMover mover,
+      ReplicaVerifier verifier) {
     this.environment = context.environment();
     this.directory = directory;
     this.references = references;
     this.mover = mover;
-    this.verifier = new ReplicaVerifier(directory, references);
+    this.verifier = verifier;
     this.policy = new ConversionPolicy(context);
   }
 
   /** The code follows the cluster's members, so a server that is down does not narrow it. */
   CompletableFuture<List<Task>> createTasks(ReplicaInventory inventory) {
-    verifier.removeResolvedFiles(inventory);
     ErasureCode code = ErasureCode.selectCode(directory.countMemberDomains()).orElse(null);
     if (code == null) {
       return completedFuture(List.of());
@@ -86,10 +86,6 @@ final class FileConverter {
                             .toList()));
   }
 
-  List<String> listWarnings() {
-    return verifier.listWarnings();
-  }
-
   private CompletableFuture<ShardGroups> updateGroups(ErasureCode code) {
     Map<String, String> domainsByName = directory.getMemberDomainsByName();
     return groups.getDomainsByName().equals(domainsByName)
@@ -114,13 +110,19 @@ final class FileConverter {
                   fileId,
                   file,
                   change ->
-                      change
-                          .convertToShards(code, targets)
-                          .exceptionallyCompose(
-                              failure ->
-                                  change.hasParityMismatch()
-                                      ? verifier.verifyReplicas(fileId, file)
-                                      : CompletableFuture.failedFuture(failure)));
+                      verifier
+                          .areAllReplicasAccepted(fileId, file)
+                          .thenCompose(
+                              areAccepted ->
+                                  areAccepted
+                                      ? change.convertToShards(code, targets)
+                                      : Futures.completedVoid())
+                          .whenComplete(
+                              (_, _) -> {
+                                if (change.hasParityMismatch()) {
+                                  verifier.recordParityMismatch(fileId);
+                                }
+                              }));
             })
         .orElseGet(Futures::completedVoid);
   }

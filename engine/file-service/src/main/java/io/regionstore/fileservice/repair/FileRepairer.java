@@ -2,6 +2,7 @@ package io.regionstore.fileservice.repair;
 
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.fileservice.FileHealthReport;
+import io.regionstore.fileservice.FileServerSummary;
 import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.catalog.Catalog;
@@ -63,6 +64,7 @@ public final class FileRepairer {
   private final ServerDirectory directory;
   private final RepairQueue queue;
   private final Supplier<Duration> repairDelay;
+  private final ReplicaVerifier verifier;
   private final ReplicaMover mover;
   private final ShardMover shardMover;
   private final ShardRepairer shardRepairer;
@@ -99,10 +101,11 @@ public final class FileRepairer {
     this.queue = new RepairQueue(environment.getEventLoop());
     this.nextInventoryNanos = environment.getEventLoop().getMonotonicNanos();
     this.repairDelay = context.settings().watchValue(FileServiceSettings.REPAIR_DELAY);
-    this.mover = new ReplicaMover(context, client);
-    this.shardMover = new ShardMover(context, client, mover);
+    this.verifier = new ReplicaVerifier(context, directory, references);
+    this.mover = new ReplicaMover(context, client, verifier);
+    this.shardMover = new ShardMover(context, client);
     this.shardRepairer = new ShardRepairer(directory, shardMover, repairDelay);
-    this.converter = new FileConverter(context, directory, references, shardMover);
+    this.converter = new FileConverter(context, directory, references, shardMover, verifier);
     this.rebalancer =
         context
             .settings()
@@ -141,9 +144,25 @@ public final class FileRepairer {
             });
   }
 
-  /** Describes, for {@code check}, the files that repair or conversion has not finished. */
+  /** Describes, for {@code check}, what delays repair or conversion, and the endangered files. */
   public List<String> listWarnings() {
-    return Stream.concat(listOverdueWarnings().stream(), converter.listWarnings().stream())
+    return Stream.of(
+            listJoinWarnings(),
+            listOverdueWarnings(),
+            shardRepairer.listWarnings(),
+            verifier.listWarnings())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private List<String> listJoinWarnings() {
+    return client.listFileServers().stream()
+        .filter(server -> server.state() == FileServerSummary.State.JOINING)
+        .map(
+            server ->
+                ("file server %s takes no files until file servers in 2 failure domains have"
+                        + " recorded its join: start the absent ones, or run 'node declare-lost' for lost disks")
+                    .formatted(server.name()))
         .toList();
   }
 
@@ -188,6 +207,7 @@ public final class FileRepairer {
         .thenCombine(
             converter.createTasks(inventory),
             (tasks, conversions) -> {
+              tasks.addAll(verifier.createTasks(inventory));
               tasks.addAll(conversions);
               return tasks;
             })
@@ -207,6 +227,7 @@ public final class FileRepairer {
         underReplicatedFiles.selectOverdue(inventory.findUnderReplicatedFileIds(), nowNanos).size();
     var tasks = new ArrayList<Task>();
     List<ReplicaInventory.DegradedFile> degradedFiles = inventory.findFilesToRepair();
+    shardRepairer.assessFiles(inventory.getServers(), degradedFiles);
     Set<Long> unavailableFileIds =
         Set.copyOf(
             unavailableFiles.selectOverdue(

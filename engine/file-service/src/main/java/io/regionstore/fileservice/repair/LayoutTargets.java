@@ -43,6 +43,21 @@ record LayoutTargets(
 
   private static final int FREE_SPACE_DIVISOR = 4;
 
+  /** Returns the free space of {@code servers} above {@link #REPLICA_MARGIN}. */
+  static long sumReplicaSpace(ServerInventories servers) {
+    return servers.getInventoriesByName().values().stream()
+        .map(ServerInventory::getStatus)
+        .filter(ServerInventories::keepsReplicas)
+        .mapToLong(status -> Math.max(0, computeBytesAboveMargin(status, REPLICA_MARGIN)))
+        .sum();
+  }
+
+  private static long computeBytesAboveMargin(ServerStatus status, double margin) {
+    return status.getFreeBytes()
+        + status.getHeldLogBytes()
+        - (long) (margin * status.getReservedBytes());
+  }
+
   /** Returns up to three servers. Unless {@code mayFillDisks}, each keeps a quarter free. */
   List<ServerStatus> chooseReplicaTargets(double margin, boolean mayFillDisks) {
     return chooseTargets(
@@ -135,9 +150,7 @@ record LayoutTargets(
   private long computeSpareBytes(RemoteServer server, long length, double margin) {
     ServerStatus status = server.getStatus().orElse(ServerStatus.getDefaultInstance());
     long builtBytes = mover.getIncomingBytes(server) + length;
-    return status.getFreeBytes()
-        + status.getHeldLogBytes()
-        - (long) (margin * status.getReservedBytes())
+    return computeBytesAboveMargin(status, margin)
         - builtBytes
         - builtBytes / PAGE_OVERHEAD_DIVISOR;
   }

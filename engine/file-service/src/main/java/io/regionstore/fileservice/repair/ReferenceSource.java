@@ -1,6 +1,5 @@
 package io.regionstore.fileservice.repair;
 
-import io.regionstore.fileservice.erasure.RangeSource;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -14,8 +13,8 @@ public interface ReferenceSource {
     return false;
   }
 
-  /** Returns whether a store file of {@code length} bytes passes the checksums in its content. */
-  default CompletableFuture<Boolean> verifyChecksums(long length, RangeSource content) {
-    return CompletableFuture.completedFuture(true);
+  /** Returns whether the metadata references a store file. Others may be incomplete. */
+  default boolean isFileReferenced(long fileId) {
+    return true;
   }
 }

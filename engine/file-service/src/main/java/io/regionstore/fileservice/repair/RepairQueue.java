@@ -38,6 +38,8 @@ final class RepairQueue {
     REDUNDANT_COPY,
     SEAL,
     REMOVAL,
+    /** Compares the replicas of a file after one has failed the checksums in its content. */
+    VERIFICATION,
     /** Replaces the replicas of a file with shards. None starts while a file is being copied. */
     CONVERSION
   }

@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -206,6 +207,27 @@ final class ReplicaInventory {
         .filter(entry -> isUnderReplicated(entry.getKey(), entry.getValue()))
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /**
+   * Returns the sealed files with a listed replica that has failed its verification. The value
+   * tells whether such a replica still counts as intact.
+   */
+  Map<Long, Boolean> findFailedVerifications() {
+    var failures = new TreeMap<Long, Boolean>();
+    for (ServerInventory server : servers.getInventoriesByName().values()) {
+      for (long fileId : server.streamFailedVerificationIds().toArray()) {
+        FileRecord file = getFileOrDefault(fileId);
+        long intactLength = server.getIntactLength(fileId);
+        if (file.getSealedLength() > 0
+            && !file.hasShards()
+            && (intactLength < 0 || intactLength == file.getSealedLength())
+            && FileRecords.getServerNames(file).contains(server.getStatus().getServerName())) {
+          failures.merge(fileId, intactLength > 0, Boolean::logicalOr);
+        }
+      }
+    }
+    return failures;
   }
 
   /** Returns the open files that count as under-replicated. */

@@ -37,7 +37,7 @@ import java.util.stream.Stream;
  *
  * <p>Several masters may change a file at once, and it may be deleted meanwhile. A server is listed
  * before it receives a copy, and is unlisted only by a compare-and-set on the version at which
- * three others confirmed theirs.
+ * three others confirmed theirs, with the consent of the {@link ReplicaVerifier}.
  */
 final class ReplicaMover {
   private static final Duration MIN_COPY_TIMEOUT = Duration.ofSeconds(10);
@@ -61,14 +61,16 @@ final class ReplicaMover {
 
   private final EventLoop loop;
   private final FileServiceClient client;
+  private final ReplicaVerifier verifier;
   private final Supplier<Long> repairBytesPerSecond;
   private final Set<Long> changingFileIds = new HashSet<>();
   private final Map<RemoteServer, Integer> incomingCopyCounts = new HashMap<>();
   private final Map<RemoteServer, Integer> outgoingCopyCounts = new HashMap<>();
 
-  ReplicaMover(ProcessContext context, FileServiceClient client) {
+  ReplicaMover(ProcessContext context, FileServiceClient client, ReplicaVerifier verifier) {
     this.loop = context.environment().getEventLoop();
     this.client = client;
+    this.verifier = verifier;
     this.repairBytesPerSecond = context.settings().watchValue(FileServiceSettings.REPAIR_RATE);
   }
 
@@ -89,7 +91,8 @@ final class ReplicaMover {
   }
 
   /** Fails {@code copy} once {@code target} has failed, because its timeout can be minutes long. */
-  <T> CompletableFuture<T> abortOnServerFailure(RemoteServer target, CompletableFuture<T> copy) {
+  static <T> CompletableFuture<T> abortOnServerFailure(
+      EventLoop loop, RemoteServer target, CompletableFuture<T> copy) {
     PeriodicTasks.repeatAtInterval(
         loop,
         TARGET_POLL_INTERVAL,
@@ -141,7 +144,7 @@ final class ReplicaMover {
                   copyToTargets()
                       .thenCompose(
                           isComplete ->
-                              isComplete ? unlistOthers(listed) : completedFuture(listed)))
+                              isComplete ? verifyAndUnlist(listed) : completedFuture(listed)))
           .thenAccept(replaced -> client.getCache().putFile(change.fileId(), replaced.value()))
           .whenComplete((_, _) -> countCopies(receivers, -1));
     }
@@ -183,7 +186,7 @@ final class ReplicaMover {
       CopyRequest.Builder request =
           CopyRequest.newBuilder().setFileId(change.fileId()).setLength(length);
       return abortOnServerFailure(
-              target, client.getDirectory().requestCopy(target, request, sources, timeout))
+              loop, target, client.getDirectory().requestCopy(target, request, sources, timeout))
           .whenComplete(
               (_, failure) -> {
                 if (failure != null) {
@@ -192,9 +195,21 @@ final class ReplicaMover {
               });
     }
 
+    private CompletableFuture<Versioned<FileRecord>> verifyAndUnlist(Versioned<FileRecord> listed) {
+      List<RemoteServer> receivers = change.getReceivers();
+      return verifier
+          .findIrreplaceableServers(
+              change.fileId(), listed.value(), receivers.isEmpty() ? change.targets() : receivers)
+          .thenCompose(irreplaceable -> unlistOthers(listed, irreplaceable));
+    }
+
     /** The commit point. The unlisted replicas are deleted after the next inventory. */
-    private CompletableFuture<Versioned<FileRecord>> unlistOthers(Versioned<FileRecord> listed) {
-      List<String> targetNames = change.targets().stream().map(RemoteServer::getName).toList();
+    private CompletableFuture<Versioned<FileRecord>> unlistOthers(
+        Versioned<FileRecord> listed, List<RemoteServer> irreplaceable) {
+      List<String> targetNames =
+          Stream.concat(change.targets().stream(), irreplaceable.stream())
+              .map(RemoteServer::getName)
+              .toList();
       FileRecord.Builder trimmed = listed.value().toBuilder().clearReplicas();
       listed.value().getReplicasList().stream()
           .map(this::refreshLocation)

@@ -26,6 +26,7 @@ final class ServerInventory {
   private static final class Listing {
     final LongStream.Builder sortKeys = LongStream.builder();
     final LongStream.Builder intactLengths = LongStream.builder();
+    final LongStream.Builder failedVerificationIds = LongStream.builder();
     long lastReplicaId;
     boolean isComplete;
 
@@ -35,6 +36,9 @@ final class ServerInventory {
         lastReplicaId = replica.getFileId();
         sortKeys.add(flipSignBit(lastReplicaId));
         intactLengths.add(replica.getIsDamaged() ? DAMAGED_LENGTH : replica.getLength());
+        if (replica.getHasFailedVerification()) {
+          failedVerificationIds.add(lastReplicaId);
+        }
       }
     }
   }
@@ -46,11 +50,13 @@ final class ServerInventory {
 
   private final long[] intactLengths;
   private final long intactBytes;
+  private final long[] failedVerificationIds;
 
   private ServerInventory(ServerStatus status, Listing listing) {
     this.status = status;
     this.sortKeys = listing.sortKeys.build().toArray();
     this.intactLengths = listing.intactLengths.build().toArray();
+    this.failedVerificationIds = listing.failedVerificationIds.build().toArray();
     this.intactBytes = Arrays.stream(intactLengths).filter(length -> length > 0).sum();
   }
 
@@ -115,6 +121,11 @@ final class ServerInventory {
     return IntStream.range(0, sortKeys.length)
         .filter(index -> !excludedIndexes.get(index))
         .mapToLong(index -> flipSignBit(sortKeys[index]));
+  }
+
+  /** Returns the replicas that have failed the checksums in their content. */
+  LongStream streamFailedVerificationIds() {
+    return Arrays.stream(failedVerificationIds);
   }
 
   long sumIntactBytes() {

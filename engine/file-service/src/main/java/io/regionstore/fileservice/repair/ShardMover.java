@@ -65,7 +65,6 @@ final class ShardMover {
 
   private final EventLoop loop;
   private final FileServiceClient client;
-  private final ReplicaMover replicaMover;
   private final Supplier<Long> repairBytesPerSecond;
   private final Set<Long> changingFileIds = new HashSet<>();
   private final Set<RemoteServer> recentlyFailedTargets = new HashSet<>();
@@ -74,10 +73,9 @@ final class ShardMover {
   private final Map<RemoteServer, Long> incomingBytes = new HashMap<>();
   private int recentCodeChangeCount;
 
-  ShardMover(ProcessContext context, FileServiceClient client, ReplicaMover replicaMover) {
+  ShardMover(ProcessContext context, FileServiceClient client) {
     this.loop = context.environment().getEventLoop();
     this.client = client;
-    this.replicaMover = replicaMover;
     this.repairBytesPerSecond = context.settings().watchValue(FileServiceSettings.REPAIR_RATE);
   }
 
@@ -428,8 +426,8 @@ final class ShardMover {
               FileMethods.MAX_CONCURRENT_COPIES
                   * file.getSealedLength()
                   / repairBytesPerSecond.get());
-      return replicaMover
-          .abortOnServerFailure(target, target.call(FileMethods.BUILD, build.request(), timeout))
+      return ReplicaMover.abortOnServerFailure(
+              loop, target, target.call(FileMethods.BUILD, build.request(), timeout))
           .thenAccept(responseHandler)
           .exceptionallyCompose(
               failure -> {

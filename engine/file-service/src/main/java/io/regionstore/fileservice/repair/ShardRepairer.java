@@ -6,6 +6,7 @@ import io.regionstore.fileservice.catalog.ShardLayouts;
 import io.regionstore.fileservice.client.RemoteServer;
 import io.regionstore.fileservice.client.ServerDirectory;
 import io.regionstore.fileservice.erasure.ErasureCode;
+import io.regionstore.fileservice.repair.ReplicaInventory.DegradedFile;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.runtime.Futures;
@@ -41,6 +42,10 @@ final class ShardRepairer {
   /** The consecutive failures of each file's change of layout. */
   private final Map<Long, Integer> failureCountsByFileId = new HashMap<>();
 
+  // Assigned on the background executor, from the last inventory.
+  private volatile boolean fitsAllReplicas;
+  private volatile long nonRedundantFileCount;
+
   ShardRepairer(ServerDirectory directory, ShardMover mover, Supplier<Duration> repairDelay) {
     this.directory = directory;
     this.mover = mover;
@@ -49,6 +54,27 @@ final class ShardRepairer {
 
   void removeDeletedFiles(ReplicaInventory inventory) {
     failureCountsByFileId.keySet().removeIf(fileId -> !inventory.containsFile(fileId));
+  }
+
+  /** Runs on the background executor, before the repairs of {@code degradedFiles}. */
+  void assessFiles(ServerInventories servers, List<DegradedFile> degradedFiles) {
+    List<DegradedFile> decodableFiles =
+        degradedFiles.stream().filter(it -> it.file().hasShards() && it.copyCount() > 0).toList();
+    nonRedundantFileCount = decodableFiles.stream().filter(it -> it.copyCount() == 1).count();
+    // The remaining shards of a decodable file are at least as long as one replica.
+    long addedBytes =
+        (FileRecords.REPLICA_COUNT - 1)
+            * decodableFiles.stream().mapToLong(it -> it.file().getSealedLength()).sum();
+    fitsAllReplicas = addedBytes <= LayoutTargets.sumReplicaSpace(servers);
+  }
+
+  List<String> listWarnings() {
+    return nonRedundantFileCount == 0
+        ? List.of()
+        : List.of(
+            ("%d erasure-coded files would be lost with one more shard: start the absent file"
+                    + " servers, or add space and run 'node declare-lost'")
+                .formatted(nonRedundantFileCount));
   }
 
   CompletableFuture<Void> repairFile(ReplicaInventory inventory, long fileId, FileRecord file) {
@@ -123,7 +149,8 @@ final class ShardRepairer {
 
   /**
    * Servers that are only unreachable may return, so the space that a file may take in their
-   * absence depends on the further losses that it survives with a shard in each usable domain.
+   * absence depends on the further losses that it survives with a shard in each usable domain. Even
+   * a file that survives none fills no disk for a repair that cannot finish.
    */
   private Optional<Function<ShardMover.Change, CompletableFuture<Void>>> planLayoutChange(
       FileRecord file,
@@ -133,7 +160,7 @@ final class ShardRepairer {
       IntPredicate isIntact) {
     boolean hasClusterShrunk = directory.countMemberDomains() < oldCode.getShardCount();
     int survivableLossCount = domainCount - oldCode.getDataShardCount();
-    boolean mayFillDisks = hasClusterShrunk || survivableLossCount <= 0;
+    boolean mayFillDisks = hasClusterShrunk || (survivableLossCount <= 0 && fitsAllReplicas);
     Optional<ErasureCode> code = ErasureCode.selectFittingCode(domainCount);
     Optional<List<RemoteServer>> shardTargets =
         code.flatMap(it -> layoutTargets.chooseShardTargets(it, mayFillDisks));

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.regionstore.coordination.ProcessContext;
 import io.regionstore.coordination.WallClockService;
+import io.regionstore.fileservice.ContentScanner;
 import io.regionstore.fileservice.FileCallRelay;
 import io.regionstore.fileservice.catalog.Catalog;
 import io.regionstore.fileservice.disk.DiskScheduler;
@@ -60,6 +61,7 @@ public final class FileServer implements Service {
   private final TaskLimiter diskEpochAdvances = new TaskLimiter(1);
   private @Nullable ReplicaStore servedStore;
   private volatile BooleanSupplier hasValidCertificate = () -> true;
+  private Supplier<ContentScanner> scannerFactory = () -> ContentScanner.ACCEPT_ALL;
   private boolean isStopped;
 
   /** Creates a server whose journal shares {@code disk} with the other replicas. */
@@ -128,8 +130,9 @@ public final class FileServer implements Service {
   }
 
   /**
-   * Completes once a disk has returned empty. The process should then exit, so that its supervisor
-   * restarts it, and the checks of a start decide whether it may replace that disk.
+   * Completes once a disk has returned empty or has been replaced. The process should then exit, so
+   * that its supervisor restarts it, and the checks of a start decide whether it may replace that
+   * disk.
    */
   public CompletableFuture<StoreException> getDiskLoss() {
     return diskMonitor.getDiskLoss();
@@ -138,6 +141,11 @@ public final class FileServer implements Service {
   /** Makes the status report {@code hasValidCertificate}. May be called from any thread. */
   public void setCertificateCheck(BooleanSupplier hasValidCertificate) {
     this.hasValidCertificate = hasValidCertificate;
+  }
+
+  /** Selects the format in which replicas are verified. Must precede {@link #start}. */
+  public void setScannerFactory(Supplier<ContentScanner> scannerFactory) {
+    this.scannerFactory = scannerFactory;
   }
 
   @Override
@@ -190,6 +198,7 @@ public final class FileServer implements Service {
     }
     servedStore = store;
     diskMonitor.start(context.environment().getEventLoop(), () -> !isStopped);
+    var verifier = new ContentVerifier(context.environment().getEventLoop(), scannerFactory);
     var service =
         new ReplicaService(
             context,
@@ -197,12 +206,13 @@ public final class FileServer implements Service {
             registration,
             store,
             diskMonitor,
+            verifier,
             new BatchingMode(context.environment().getEventLoop(), journal),
             () -> requestDiskEpoch(journal),
             () -> !hasInvalidCertificate());
     stopActions.add(service::stop);
     service.start();
-    new Scrubber(context, disk, scheduler, store, diskMonitor).start(() -> !isStopped);
+    new Scrubber(context, disk, scheduler, store, diskMonitor, verifier).start(() -> !isStopped);
     PeriodicTasks.repeatWithDelay(
         context.environment().getEventLoop(),
         "measuring free disk space",

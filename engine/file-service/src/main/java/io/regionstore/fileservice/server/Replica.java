@@ -38,6 +38,9 @@ abstract sealed class Replica permits FileReplica, JournalReplica {
   private SpaceClass spaceClass = SpaceClass.STORE_FILE;
   private boolean hasInvalidContent;
 
+  /** The length of the prefix that has last failed a content scanner, or -1. */
+  private long failedVerificationLength = -1;
+
   private @Nullable AppendForwarder forwarder;
 
   /** The offset of the writer's next append. */
@@ -167,6 +170,15 @@ abstract sealed class Replica permits FileReplica, JournalReplica {
 
   final boolean hasInvalidContent() {
     return hasInvalidContent;
+  }
+
+  final void recordFailedVerification(long length) {
+    failedVerificationLength = length;
+  }
+
+  /** A prefix of another length may pass, because a scanner rejects an incomplete file. */
+  final boolean hasFailedVerification(long length) {
+    return length == failedVerificationLength;
   }
 
   /** Marks the replica as damaged if {@code failure} is a checksum or disk error. */

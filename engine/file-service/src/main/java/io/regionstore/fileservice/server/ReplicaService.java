@@ -31,6 +31,8 @@ import io.regionstore.fileservice.wire.NoContent;
 import io.regionstore.fileservice.wire.ReplicaSummary;
 import io.regionstore.fileservice.wire.ServerRecord;
 import io.regionstore.fileservice.wire.ServerStatus;
+import io.regionstore.fileservice.wire.VerifyRequest;
+import io.regionstore.fileservice.wire.VerifyResponse;
 import io.regionstore.fileservice.wire.WriterRequest;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
@@ -67,6 +69,7 @@ final class ReplicaService {
   private final Registration registration;
   private final ReplicaStore store;
   private final DiskMonitor diskMonitor;
+  private final ContentVerifier verifier;
   private final BatchingMode batchingMode;
   private final ReplicaCopier copier;
   private final Runnable segmentCreationListener;
@@ -84,6 +87,7 @@ final class ReplicaService {
       Registration registration,
       ReplicaStore store,
       DiskMonitor diskMonitor,
+      ContentVerifier verifier,
       BatchingMode batchingMode,
       Runnable segmentCreationListener,
       BooleanSupplier hasValidCertificate) {
@@ -92,6 +96,7 @@ final class ReplicaService {
     this.registration = registration;
     this.store = store;
     this.diskMonitor = diskMonitor;
+    this.verifier = verifier;
     this.batchingMode = batchingMode;
     this.segmentCreationListener = segmentCreationListener;
     this.tombstones = new Tombstones(context.environment().getEventLoop());
@@ -119,6 +124,7 @@ final class ReplicaService {
     serve(FileMethods.READ_FOR_REPAIR, copier::readForRepair);
     serveCommand(FileMethods.COPY, this::copyReplica);
     serve(FileMethods.BUILD, this::buildShard);
+    serve(FileMethods.VERIFY_CONTENT, this::verifyContent);
     serveCommand(FileMethods.MARK_DAMAGED, this::markDamaged);
     serveCommand(FileMethods.STORE_CATALOG_VERSION, this::storeCatalogVersion);
     serveCommand(
@@ -253,6 +259,13 @@ final class ReplicaService {
     return copier.buildShard(request);
   }
 
+  private CompletableFuture<VerifyResponse> verifyContent(VerifyRequest request) {
+    checkDisk();
+    return verifier
+        .verifyReplica(store.getReplica(request.getFileId()), request.getLength())
+        .thenApply(isValid -> VerifyResponse.newBuilder().setIsValid(isValid).build());
+  }
+
   /** The replica stays readable for clients until repair has replaced it. */
   private CompletableFuture<Void> markDamaged(FileRequest request) {
     Replica replica = store.getReplica(request.getFileId());
@@ -298,7 +311,11 @@ final class ReplicaService {
     return replica
         .loadExtent(Priority.BULK_READ)
         .exceptionally(_ -> Extent.EMPTY.withDamage())
-        .thenApply(extent -> summarizeReplica(replica.getFileId(), extent));
+        .thenApply(
+            extent ->
+                summarizeReplica(replica.getFileId(), extent).toBuilder()
+                    .setHasFailedVerification(replica.hasFailedVerification(extent.length()))
+                    .build());
   }
 
   private void deleteReplica(long fileId) {
@@ -370,6 +387,7 @@ final class ReplicaService {
         .setIsSpaceLow(store.getSpace().isNearlyFull())
         .setHasInvalidCertificate(!hasValidCertificate.getAsBoolean())
         .setSupportsSourceLayout(true)
+        .setSupportsContentVerification(true)
         .setIsDecommissioning(isDecommissioning)
         .setDiskFailure(diskFailure.orElse(""))
         .setIsDiskSlow(diskMonitor.isSlow())

@@ -49,10 +49,10 @@ final class Scrubber {
   private final DiskScheduler scheduler;
   private final ReplicaStore store;
   private final DiskMonitor diskMonitor;
+  private final ContentVerifier verifier;
   private final Duration period;
   private final Throttle throttle;
   private ScrubPosition position;
-  private long offset;
   private long totalBytes;
   private long remainingBytes;
   private double requiredBytesPerSecond;
@@ -64,13 +64,15 @@ final class Scrubber {
       Disk disk,
       DiskScheduler scheduler,
       ReplicaStore store,
-      DiskMonitor diskMonitor) {
+      DiskMonitor diskMonitor,
+      ContentVerifier verifier) {
     this.environment = context.environment();
     this.loop = environment.getEventLoop();
     this.disk = disk;
     this.scheduler = scheduler;
     this.store = store;
     this.diskMonitor = diskMonitor;
+    this.verifier = verifier;
     this.period = context.settings().get(FileServiceSettings.SCRUB_PERIOD);
     Supplier<Long> minBytesPerSecond =
         context.settings().watchValue(FileServiceSettings.SCRUB_RATE);
@@ -168,15 +170,9 @@ final class Scrubber {
     }
     Replica replica = next.getFirst();
     position = new ScrubPosition(replica.getFileId(), position.passStartMicros());
-    offset = 0;
     return replica
         .loadExtent(Priority.BULK_READ)
-        .thenCompose(
-            extent ->
-                AsyncLoops.repeatWhile(
-                    loop,
-                    () -> offset < extent.length() && !extent.isDamaged(),
-                    () -> scrubChunk(replica, extent)))
+        .thenCompose(extent -> scrubReplica(replica, extent))
         .exceptionallyCompose(
             failure ->
                 StoreException.getCode(failure) == ErrorCode.NOT_FOUND
@@ -184,12 +180,14 @@ final class Scrubber {
                     : failedFuture(failure));
   }
 
-  private CompletableFuture<byte[]> scrubChunk(Replica replica, Extent extent) {
-    long chunkOffset = offset;
-    int length = (int) Math.min(FileMethods.CHUNK_BYTES, extent.length() - offset);
-    offset += length;
-    return throttle
-        .awaitPermit(Math.max(length, MIN_READ_COST_BYTES))
-        .thenCompose(_ -> replica.read(Priority.BULK_READ, chunkOffset, length));
+  private CompletableFuture<Void> scrubReplica(Replica replica, Extent extent) {
+    return extent.isDamaged()
+        ? Futures.completedVoid()
+        : verifier
+            .scanReplica(
+                replica,
+                extent.length(),
+                length -> throttle.awaitPermit(Math.max(length, MIN_READ_COST_BYTES)))
+            .thenRun(() -> {});
   }
 }

@@ -8,18 +8,23 @@ import io.regionstore.fileservice.FileHealthReport;
 import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.FileWriter;
+import io.regionstore.fileservice.RangeRequest;
 import io.regionstore.fileservice.SimulatedFileCluster.Client;
 import io.regionstore.fileservice.SimulatedFileCluster.Node;
 import io.regionstore.fileservice.catalog.ShardLayouts;
+import io.regionstore.fileservice.client.RemoteServer;
 import io.regionstore.fileservice.disk.Page;
 import io.regionstore.fileservice.repair.FileRepairer;
 import io.regionstore.fileservice.repair.ReferenceSource;
 import io.regionstore.fileservice.wire.FileRequest;
+import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Feature;
+import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
 import io.regionstore.simulation.NetworkRule;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,13 +32,14 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ConversionTest {
   private static final int FILE_LENGTH = 100_001;
+  private static final Map<String, String> SLOW_SCRUB_SETTINGS =
+      Map.of(FileServiceSettings.SCRUB_RATE.key(), "1B");
 
   private ShardFixture fixture = new ShardFixture(1, 10);
 
@@ -248,25 +254,186 @@ class ConversionTest {
     fixture.assertContents();
   }
 
-  /** Repair verifies only page checksums, so it replaces the absent replicas with wrong copies. */
-  @Test
-  @Tag("expected-failure")
-  void keepsCorrectReplicasWhileOnlyUnmarkedDifferingOneIsAvailable() throws IOException {
-    var smallFixture = new ShardFixture(1, 6);
-    long fileId = smallFixture.writeFile(FILE_LENGTH);
-    byte[] content = smallFixture.contentsByFileId.get(fileId);
-    List<Node> holders = smallFixture.cluster.getReplicaNodes(smallFixture.client, fileId);
+  @ParameterizedTest
+  @CsvSource({"6, 0", "6, 1", "6, 2", "10, 0"})
+  void keepsCorrectReplicasWhileOnlyUnmarkedDifferingOneIsAvailable(int serverCount, int wrongIndex)
+      throws IOException {
+    fixture = new ShardFixture(1, serverCount);
+    long fileId = fixture.writeFile(FILE_LENGTH);
+    var holders = new ArrayList<>(fixture.cluster.getReplicaNodes(fixture.client, fileId));
+    ShardFixture.invertFirstByte(holders.remove(wrongIndex), fileId);
+    holders.forEach(node -> node.process.kill());
+
+    FileRepairer repairer = startVerifyingRepairer(fixture.contentsByFileId.get(fileId));
+    fixture.cluster.runForSeconds(120);
+    assertThat(repairer.listWarnings()).singleElement().asString().contains(Long.toString(fileId));
+    assertThat(fixture.listDiskFiles()).hasSize(3);
+    holders.forEach(Node::start);
+    fixture.cluster.runForSeconds(120);
+
+    assertOnlyCorrectCopies(fileId, serverCount == 6 ? 3 : 9);
+    assertThat(repairer.listWarnings()).isEmpty();
+  }
+
+  /** No scrubber runs in time, so only the verification of the new copy finds the difference. */
+  @ParameterizedTest
+  @CsvSource({"1, dead", "2, dead", "1, decommissioned", "2, decommissioned"})
+  void replacesNoReplicaWithCopyOfDifferingOne(int leavingCount, String loss) throws IOException {
+    fixture = new ShardFixture(1, 6, SLOW_SCRUB_SETTINGS);
+    long fileId = writeFileAfterStartOfScrub();
+    List<Node> holders = fixture.cluster.getReplicaNodes(fixture.client, fileId);
     ShardFixture.invertFirstByte(holders.getFirst(), fileId);
-    holders.subList(1, 3).forEach(node -> node.process.kill());
+    List<Node> leavingNodes = holders.subList(1, 1 + leavingCount);
+    for (Node node : leavingNodes) {
+      if (loss.equals("dead")) {
+        node.process.kill();
+      } else {
+        node.restartWithSetting(FileServiceSettings.DECOMMISSION, "true");
+      }
+    }
 
-    smallFixture.startMaster(createVerifyingSource(content), Feature.SUPPORTED_LEVEL);
-    smallFixture.cluster.runForSeconds(120);
-    holders.subList(1, 3).forEach(Node::start);
-    smallFixture.cluster.runForSeconds(120);
+    startVerifyingRepairer(fixture.contentsByFileId.get(fileId));
+    fixture.cluster.runForSeconds(60);
+    leavingNodes.stream().filter(node -> !node.process.isAlive()).forEach(Node::start);
+    fixture.cluster.runForSeconds(60);
 
-    assertThat(holders.subList(1, 3)).allMatch(node -> node.findReplicaName(fileId).isEmpty());
-    assertThat(smallFixture.cluster.await(smallFixture.client.files().read(fileId, 0, 1)))
-        .containsExactly((byte) ~content[0]);
+    assertOnlyCorrectCopies(fileId, 3);
+  }
+
+  /** Shards that are all computed from one replica satisfy the parity equations. */
+  @Test
+  void convertsNoDifferingReplicaWhileOthersRejectReadsForRepair() throws IOException {
+    fixture = new ShardFixture(1, 10, SLOW_SCRUB_SETTINGS);
+    long fileId = writeFileAfterStartOfScrub();
+    List<Node> holders = fixture.cluster.getReplicaNodes(fixture.client, fileId);
+    ShardFixture.invertFirstByte(holders.getFirst(), fileId);
+    for (Node node : holders.subList(1, 3)) {
+      node.process
+          .getContext()
+          .transport()
+          .serve(
+              FileMethods.READ_FOR_REPAIR,
+              _ -> Futures.fail(ErrorCode.UNAVAILABLE, "injected failure"));
+    }
+
+    startVerifyingRepairer(fixture.contentsByFileId.get(fileId));
+    fixture.cluster.runForSeconds(60);
+    holders.subList(1, 3).forEach(node -> node.restartAfter(() -> {}));
+
+    fixture.waitUntilConverted();
+    fixture.assertContents();
+  }
+
+  @Test
+  void drainsServerAlthoughNoReplicaPassesItsChecksums() {
+    fixture = new ShardFixture(1, 6);
+    long fileId = fixture.writeFile(FILE_LENGTH);
+    Node holder = fixture.cluster.getReplicaNodes(fixture.client, fileId).getFirst();
+    holder.restartWithSetting(FileServiceSettings.DECOMMISSION, "true");
+
+    startVerifyingRepairer(new byte[FILE_LENGTH]);
+    fixture.waitUntil(() -> holder.findReplicaName(fileId).isEmpty());
+
+    assertOnlyCorrectCopies(fileId, 3);
+  }
+
+  @Test
+  void readsOtherReplicaAfterFailedDecodingAndReplacesDifferingOne() throws IOException {
+    fixture = new ShardFixture(1, 4, SLOW_SCRUB_SETTINGS);
+    long fileId = writeFileAfterStartOfScrub();
+    for (Node holder : fixture.cluster.getReplicaNodes(fixture.client, fileId).subList(0, 2)) {
+      ShardFixture.invertFirstByte(holder, fileId);
+    }
+    byte[] content = fixture.contentsByFileId.get(fileId);
+    startVerifyingRepairer(content);
+
+    assertThat(fixture.cluster.await(readExpectedByte(fileId, content[0]))).isEqualTo(content[0]);
+
+    fixture.cluster.runForSeconds(30);
+    assertOnlyCorrectCopies(fileId, 3);
+  }
+
+  @Test
+  void readsOtherShardsAfterFailedDecoding() throws IOException {
+    long fileId = fixture.writeConvertedFile(FILE_LENGTH);
+    ShardFixture.invertFirstByte(fixture.getHolder(fileId, 0), fixture.getShardId(fileId, 0));
+    byte expectedByte = fixture.contentsByFileId.get(fileId)[0];
+
+    assertThat(fixture.cluster.await(readExpectedByte(fileId, expectedByte)))
+        .isEqualTo(expectedByte);
+  }
+
+  @Test
+  void reportsFailedDecodingAsCorruptionOnlyIfAllReplicasRespond() {
+    long fileId = fixture.writeFile(FILE_LENGTH);
+    byte absentByte = (byte) ~fixture.contentsByFileId.get(fileId)[0];
+    assertThat(
+            StoreException.getCode(
+                fixture.cluster.awaitFailure(readExpectedByte(fileId, absentByte))))
+        .isEqualTo(ErrorCode.CORRUPTED);
+
+    fixture.cluster.getReplicaNodes(fixture.client, fileId).getLast().process.kill();
+
+    assertThat(
+            StoreException.getCode(
+                fixture.cluster.awaitFailure(readExpectedByte(fileId, absentByte))))
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void readsShardsBesideCorruptLeftoverReplicaWithoutCatalog() {
+    long fileId = fixture.writeFile(FILE_LENGTH);
+    List<Node> holders = fixture.cluster.getReplicaNodes(fixture.client, fileId);
+    Client master = fixture.startMaster();
+    fixture.waitUntil(() -> fixture.getRecord(fileId).hasShards());
+    master.process().kill();
+    holders.forEach(node -> node.corruptPage(fileId, 1));
+    fixture.client.files().getCache().removeFile(fileId);
+    fixture.simulation.getCoordination().setAvailable(false);
+
+    fixture.assertContents();
+  }
+
+  private CompletableFuture<Byte> readExpectedByte(long fileId, byte expectedByte) {
+    return fixture
+        .client
+        .files()
+        .readAndDecode(
+            fileId,
+            0,
+            1,
+            bytes -> {
+              if (bytes[0] != expectedByte) {
+                throw new StoreException(ErrorCode.CORRUPTED, "unexpected byte " + bytes[0]);
+              }
+              return bytes[0];
+            });
+  }
+
+  /** With {@link #SLOW_SCRUB_SETTINGS}, the scrubbers wait for hours within deleted files. */
+  private long writeFileAfterStartOfScrub() {
+    IntStream.range(0, 20).forEach(_ -> fixture.writeFile(2 * FileMethods.CHUNK_BYTES));
+    fixture.cluster.runForSeconds(25);
+    fixture
+        .contentsByFileId
+        .keySet()
+        .forEach(id -> fixture.cluster.await(fixture.client.files().deleteFile(id)));
+    fixture.contentsByFileId.clear();
+    return fixture.writeFile(FILE_LENGTH);
+  }
+
+  private void assertOnlyCorrectCopies(long fileId, int expectedCount) {
+    assertThat(fixture.listDiskFiles()).hasSize(expectedCount);
+    assertThat(fixture.checkHealth().underReplicatedFileCount()).isZero();
+    fixture.assertContents();
+    for (RemoteServer server :
+        fixture.client.files().getDirectory().getServers(fixture.getRecord(fileId))) {
+      var range = new RangeRequest(fileId, 0, FILE_LENGTH);
+      assertThat(
+              fixture.cluster.await(
+                  server.call(FileMethods.READ_BULK, range, Duration.ofSeconds(1))))
+          .isEqualTo(fixture.contentsByFileId.get(fileId));
+    }
   }
 
   @Test
@@ -284,44 +451,25 @@ class ConversionTest {
     assertThat(repairer.listWarnings()).singleElement().asString().contains(Long.toString(fileId));
   }
 
-  /** Only a conversion compares the replicas. */
   @Test
-  @Tag("expected-failure")
   void replacesDifferingReplicaOfFileThatIsNotConverted() throws IOException {
-    var smallFixture = new ShardFixture(1, 4);
-    long fileId = smallFixture.writeFile(FILE_LENGTH);
-    byte[] content = smallFixture.contentsByFileId.get(fileId);
-    Node holder = smallFixture.cluster.getReplicaNodes(smallFixture.client, fileId).getFirst();
-    ShardFixture.invertFirstByte(holder, fileId);
+    fixture = new ShardFixture(1, 4);
+    long fileId = fixture.writeFile(FILE_LENGTH);
+    ShardFixture.invertFirstByte(
+        fixture.cluster.getReplicaNodes(fixture.client, fileId).getFirst(), fileId);
 
-    smallFixture.startMaster(createVerifyingSource(content), Feature.SUPPORTED_LEVEL);
-    smallFixture.cluster.runForSeconds(120);
+    FileRepairer repairer = startVerifyingRepairer(fixture.contentsByFileId.get(fileId));
+    fixture.waitUntil(() -> !repairer.listWarnings().isEmpty());
+    fixture.cluster.runForSeconds(30);
 
-    assertThat(smallFixture.cluster.await(smallFixture.client.files().read(fileId, 0, 1)))
-        .containsExactly((byte) ~content[0]);
+    assertOnlyCorrectCopies(fileId, 3);
+    assertThat(repairer.listWarnings()).isEmpty();
   }
 
   private FileRepairer startVerifyingRepairer(byte[] expectedContent) {
+    fixture.acceptOnly(expectedContent);
     return ShardFixture.startRepairer(
-        fixture.cluster.startClient(),
-        createVerifyingSource(expectedContent),
-        Feature.SUPPORTED_LEVEL);
-  }
-
-  private static ReferenceSource createVerifyingSource(byte[] expectedContent) {
-    return new ReferenceSource() {
-      @Override
-      public CompletableFuture<Set<Long>> selectUnreferenced(Set<Long> fileIds) {
-        return completedFuture(fileIds);
-      }
-
-      @Override
-      public CompletableFuture<Boolean> verifyChecksums(long length, RangeSource content) {
-        return content
-            .readRange(0, (int) length)
-            .thenApply(it -> Arrays.equals(it, expectedContent));
-      }
-    };
+        fixture.cluster.startClient(), CompletableFuture::completedFuture, Feature.SUPPORTED_LEVEL);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.regionstore.fileservice.erasure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.coordination.StoredMessages;
+import io.regionstore.fileservice.ContentScanner;
 import io.regionstore.fileservice.FileHealthReport;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.SimulatedFileCluster;
@@ -19,10 +20,12 @@ import io.regionstore.runtime.Feature;
 import io.regionstore.runtime.FeatureGate;
 import io.regionstore.runtime.Settings;
 import io.regionstore.simulation.Simulation;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -167,6 +170,25 @@ final class ShardFixture {
   void assertContents() {
     contentsByFileId.forEach(
         (fileId, content) -> cluster.assertContent(client, fileId, content, content.length));
+  }
+
+  /** Makes {@code expectedContent} the only content that passes the file servers' verification. */
+  void acceptOnly(byte[] expectedContent) {
+    cluster.scannerFactory =
+        () ->
+            new ContentScanner() {
+              private final ByteArrayOutputStream content = new ByteArrayOutputStream();
+
+              @Override
+              public void addBytes(byte[] bytes) {
+                content.writeBytes(bytes);
+              }
+
+              @Override
+              public boolean isValid() {
+                return Arrays.equals(content.toByteArray(), expectedContent);
+              }
+            };
   }
 
   /** Inverts the first byte of a replica under a valid page checksum, as faulty memory would. */

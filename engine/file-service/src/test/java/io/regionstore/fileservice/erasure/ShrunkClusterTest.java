@@ -6,8 +6,10 @@ import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.SimulatedFileCluster.Node;
 import io.regionstore.fileservice.catalog.ShardLayouts;
+import io.regionstore.fileservice.repair.FileRepairer;
 import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Feature;
 import io.regionstore.runtime.Futures;
 import io.regionstore.simulation.NetworkRule;
 import java.io.IOException;
@@ -171,19 +173,43 @@ class ShrunkClusterTest {
     fixture.assertContents();
   }
 
-  /** Repair fills the disks although most files cannot regain their redundancy. */
-  @Test
-  @Tag("expected-failure")
-  void keepsQuarterFreeWhileFourOfEightServersAreDead() {
-    List<Node> remainingNodes = killServersAmongEight(4, 50);
+  /** The replicas of all files would not fit. */
+  @ParameterizedTest
+  @ValueSource(ints = {33, 50})
+  void keepsQuarterFreeWhileFourOfEightServersAreDead(int usedPercent) {
+    List<Node> remainingNodes = killServersAmongEight(4, usedPercent);
 
-    fixture.waitUntil(
-        () ->
-            remainingNodes.stream()
-                .anyMatch(node -> node.disk.getFreeBytes() < node.disk.getUsedBytes() / 3));
+    for (int seconds = 0; seconds < 300; seconds++) {
+      fixture.cluster.runForSeconds(1);
+      assertThat(remainingNodes)
+          .allMatch(node -> node.disk.getFreeBytes() >= node.disk.getUsedBytes() / 3);
+    }
 
-    assertThat(isHealthy()).isFalse();
+    assertThat(fixture.checkHealth().underReplicatedFileCount()).isBetween(1, 39);
     fixture.assertContents();
+  }
+
+  @Test
+  void warnsOfFileWithoutRedundancy() {
+    long fileId = fixture.writeConvertedFile(FILE_LENGTH);
+    List<Node> deadNodes = listHolders(fileId, 3);
+    removeServers(deadNodes, "dead");
+    NetworkRule builds =
+        fixture.simulation.getNetwork().dropMessages(NetworkRule.matchRequests(FileMethods.BUILD));
+    FileRepairer repairer =
+        ShardFixture.startRepairer(
+            fixture.cluster.startClient(),
+            CompletableFuture::completedFuture,
+            Feature.SUPPORTED_LEVEL);
+    fixture.cluster.runForSeconds(10);
+    assertThat(repairer.listWarnings())
+        .singleElement()
+        .asString()
+        .startsWith("1 erasure-coded files would be lost");
+
+    builds.remove();
+    deadNodes.forEach(Node::start);
+    fixture.waitUntil(() -> repairer.listWarnings().isEmpty());
   }
 
   /** After a declaration, the same disks suffice for all files. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.regionstore.fileservice.FileHealthReport;
 import io.regionstore.fileservice.FileHealthReport.UnavailableFile;
 import io.regionstore.fileservice.FileMethods;
+import io.regionstore.fileservice.FileServerSummary;
 import io.regionstore.fileservice.FileServiceSettings;
 import io.regionstore.fileservice.FileWriter;
 import io.regionstore.fileservice.SimulatedFileCluster;
@@ -30,6 +31,24 @@ class FileHealthTest {
   private final FileRepairer checker =
       new FileRepairer(
           observer.process().getContext(), observer.files(), CompletableFuture::completedFuture);
+
+  @Test
+  void namesJoiningServerAndDoesNotListItAsFull() {
+    var _ = cluster.writeStoreFile(client, CONTENT);
+    List<Node> absentNodes = List.copyOf(cluster.nodes.subList(0, 2));
+    absentNodes.forEach(node -> node.process.kill());
+    Node joiningNode = cluster.addNode();
+    cluster.await(observer.files().discoverFileServers());
+    cluster.runForSeconds(10);
+
+    assertThat(observer.files().listFileServers().getLast().state())
+        .isEqualTo(FileServerSummary.State.JOINING);
+    assertThat(observer.files().listServersBlockingStoreFiles()).isEmpty();
+    assertThat(checker.listWarnings()).singleElement().asString().contains(joiningNode.name);
+    absentNodes.forEach(Node::start);
+    cluster.runForSeconds(10);
+    assertThat(checker.listWarnings()).isEmpty();
+  }
 
   @Test
   void reportsNoLossOfFileThatIsCreatedAndSealedDuringCheck() {

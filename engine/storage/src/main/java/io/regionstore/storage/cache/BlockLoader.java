@@ -146,16 +146,17 @@ public final class BlockLoader {
   }
 
   private CompletableFuture<List<LoadedBlock>> readExternalValue(ExternalValue value) {
-    return fileAccess
-        .read(value.fileId(), value.handle().offset(), value.handle().length())
-        .thenApply(
-            block -> {
-              ExternalValue.Content content = value.decodeContent(block);
-              if (!cache.addCompressedBlock(value.fileId(), value.handle(), block, 0)) {
-                cache.addDecodedBlock(value.getBlockId(), content);
-              }
-              return List.of(new LoadedBlock(value.getBlockId(), content));
-            });
+    return fileAccess.readAndDecode(
+        value.fileId(),
+        value.handle().offset(),
+        value.handle().length(),
+        block -> {
+          ExternalValue.Content content = value.decodeContent(block);
+          if (!cache.addCompressedBlock(value.fileId(), value.handle(), block, 0)) {
+            cache.addDecodedBlock(value.getBlockId(), content);
+          }
+          return List.of(new LoadedBlock(value.getBlockId(), content));
+        });
   }
 
   /** Looks up a data block without starting a load. */
@@ -327,9 +328,8 @@ public final class BlockLoader {
         ids,
         length,
         () ->
-            fileAccess
-                .read(fileId, offset, length)
-                .thenApply(bytes -> cacheBlocks(fileId, handles, bytes, countsAsUse)),
+            fileAccess.readAndDecode(
+                fileId, offset, length, bytes -> cacheBlocks(fileId, handles, bytes, countsAsUse)),
         context);
   }
 
@@ -382,7 +382,11 @@ public final class BlockLoader {
     long endOffset = file.getStartOffset() + file.getFileSizeBytes();
     long tailOffset = Math.max(file.getStartOffset(), endOffset - TAIL_BYTES);
     return fileAccess
-        .read(file.getFileId(), tailOffset, (int) (endOffset - tailOffset))
+        .readAndDecode(
+            file.getFileId(),
+            tailOffset,
+            (int) (endOffset - tailOffset),
+            tail -> verifyTail(file, tailOffset, tail))
         .thenCompose(
             tail -> {
               BlockHandle handle = FileSummary.decodeFooter(tail, file);
@@ -393,12 +397,23 @@ public final class BlockLoader {
             });
   }
 
+  /** Returns {@code tail}, or throws {@code CORRUPTED}. */
+  private static byte[] verifyTail(FileReference file, long tailOffset, byte[] tail) {
+    BlockHandle handle = FileSummary.decodeFooter(tail, file);
+    if (handle.offset() >= tailOffset) {
+      BlockCodec.verifyBlock(tail, (int) (handle.offset() - tailOffset), file.getFileId(), handle);
+    }
+    return tail;
+  }
+
   private CompletableFuture<List<LoadedBlock>> readSummaryBlock(BlockId id, BlockHandle handle) {
     Supplier<CompletableFuture<List<LoadedBlock>>> read =
         () ->
-            fileAccess
-                .read(id.fileId(), handle.offset(), handle.length())
-                .thenApply(bytes -> cacheSummary(id, handle, bytes, 0));
+            fileAccess.readAndDecode(
+                id.fileId(),
+                handle.offset(),
+                handle.length(),
+                bytes -> cacheSummary(id, handle, bytes, 0));
     return handle.length() > FileSummary.MAX_ROW_INDEX_BYTES
         ? cache.getLargeValueBudget().runTask(handle.length(), read)
         : read.get();

@@ -7,11 +7,13 @@ import io.regionstore.runtime.compression.AdaptiveCompressor;
 import io.regionstore.runtime.compression.AdaptiveCompressor.Payload;
 import io.regionstore.runtime.compression.Codec;
 import io.regionstore.runtime.compression.Compressor;
+import io.regionstore.storage.FileAccess;
 import io.regionstore.storage.cache.Cacheable;
 import io.regionstore.storage.columnar.ColumnarBlock;
 import io.regionstore.storage.row.Bytes;
 import io.regionstore.storage.row.CellIndex;
 import io.regionstore.storage.row.Slice;
+import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
 import java.util.zip.DataFormatException;
 
@@ -143,6 +145,19 @@ public final class BlockCodec {
     var payload = new Slice();
     payload.set(array, offset + HEADER_BYTES, Bytes.getInt(array, offset + PAYLOAD_LENGTH_OFFSET));
     return ColumnarRows.parsePayload(fileId, payload, getContentLength(array, offset), arrays);
+  }
+
+  /** Returns the stored block at {@code handle}, from a copy of the file in which it is valid. */
+  public static CompletableFuture<byte[]> readVerifiedBlock(
+      FileAccess fileAccess, long fileId, BlockHandle handle) {
+    return fileAccess.readAndDecode(
+        fileId,
+        handle.offset(),
+        handle.length(),
+        block -> {
+          verifyBlock(block, 0, fileId, handle);
+          return block;
+        });
   }
 
   /** Returns the content length of the block at {@code offset}, or throws {@code CORRUPTED}. */

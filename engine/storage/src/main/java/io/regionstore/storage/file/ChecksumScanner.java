@@ -1,93 +1,68 @@
 package io.regionstore.storage.file;
 
+import io.regionstore.storage.file.StoreFileScanner.State;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Verifies every block checksum and footer of a physical file, whose bytes it receives in order. It
  * decodes no block, and its memory is constant.
+ *
+ * <p>In a restored file, zeros replace the store files that the backup omits. The checksum with
+ * which a store file starts may start with zeros too, so each possible start has a scanner.
  */
 public final class ChecksumScanner {
-  private final ByteBuffer header = ByteBuffer.allocate(BlockCodec.HEADER_BYTES);
-  private final ByteBuffer footer = ByteBuffer.allocate(FileSummary.FOOTER_BYTES);
+  /** Empty between store files. */
+  private final List<StoreFileScanner> candidates = new ArrayList<>();
 
-  private enum State {
-    HEADER,
-    PAYLOAD,
-    FOOTER,
-    /** A footer has ended. Another store file may follow. */
-    COMPLETE,
-    CORRUPTED
-  }
+  /** The zeros since the end of the last store file. */
+  private long zeroCount;
 
-  private State state = State.COMPLETE;
-  private CRC32C checksum = new CRC32C();
-  private long blockOffset;
-  private long remainingPayloadBytes;
+  private long chunkOffset;
+  private boolean isCorrupted;
 
   public void addBytes(byte[] bytes) {
     ByteBuffer input = ByteBuffer.wrap(bytes);
-    while (input.hasRemaining() && state != State.CORRUPTED) {
-      state =
-          switch (state) {
-            case COMPLETE, HEADER -> fillBuffer(header, input) ? startBlock() : State.HEADER;
-            case PAYLOAD -> addPayload(input);
-            case FOOTER -> fillBuffer(footer, input) ? finishFooter() : State.FOOTER;
-            case CORRUPTED -> State.CORRUPTED;
-          };
+    while (input.hasRemaining() && !isCorrupted) {
+      if (!candidates.isEmpty()) {
+        advanceCandidates(input);
+      } else if (bytes[input.position()] == 0) {
+        input.get();
+        zeroCount++;
+      } else {
+        createCandidates(chunkOffset + input.position());
+      }
     }
+    chunkOffset += bytes.length;
   }
 
-  /** Returns whether the bytes so far are whole store files without a defect. */
+  /** Returns whether the bytes so far end with a whole store file, and have no defect. */
   public boolean isValid() {
-    return state == State.COMPLETE;
+    return !isCorrupted && candidates.isEmpty() && zeroCount == 0;
   }
 
-  /** Returns whether {@code target} is full. It then keeps its bytes until the next call. */
-  private static boolean fillBuffer(ByteBuffer target, ByteBuffer input) {
-    if (!target.hasRemaining()) {
-      target.clear();
+  /** A block's kind follows its checksum, and is never 0. */
+  private void createCandidates(long nonZeroOffset) {
+    for (int count = 0; count <= Math.min(zeroCount, Integer.BYTES); count++) {
+      var candidate = new StoreFileScanner(nonZeroOffset - count);
+      candidate.addBytes(ByteBuffer.allocate(count));
+      candidates.add(candidate);
     }
-    target.put(takeBytes(input, target.remaining()));
-    return !target.hasRemaining();
+    zeroCount = 0;
   }
 
-  private static ByteBuffer takeBytes(ByteBuffer input, long maxLength) {
-    ByteBuffer bytes = input.slice(input.position(), (int) Math.min(input.remaining(), maxLength));
-    input.position(input.position() + bytes.remaining());
-    return bytes;
-  }
-
-  private long getBlockLength() {
-    return BlockCodec.getBlockLength(header.array(), 0);
-  }
-
-  private State startBlock() {
-    checksum = BlockCodec.startChecksum(header.array(), 0, BlockCodec.HEADER_BYTES, blockOffset);
-    remainingPayloadBytes = getBlockLength() - BlockCodec.HEADER_BYTES;
-    return State.PAYLOAD;
-  }
-
-  private State addPayload(ByteBuffer input) {
-    ByteBuffer payload = takeBytes(input, remainingPayloadBytes);
-    remainingPayloadBytes -= payload.remaining();
-    checksum.update(payload);
-    if (remainingPayloadBytes > 0) {
-      return State.PAYLOAD;
+  private void advanceCandidates(ByteBuffer input) {
+    int startPosition = input.position();
+    for (StoreFileScanner candidate : candidates) {
+      candidate.addBytes(input.position(startPosition));
+      if (candidate.getState() == State.COMPLETE) {
+        candidates.clear();
+        return;
+      }
     }
-    if ((int) checksum.getValue() != header.getInt(0)) {
-      return State.CORRUPTED;
-    }
-    blockOffset += getBlockLength();
-    return BlockCodec.getKind(header.array(), 0) == BlockCodec.SUMMARY_KIND
-        ? State.FOOTER
-        : State.HEADER;
-  }
-
-  private State finishFooter() {
-    blockOffset += FileSummary.FOOTER_BYTES;
-    return FileSummary.isValidFooter(footer.array(), getBlockLength())
-        ? State.COMPLETE
-        : State.CORRUPTED;
+    candidates.removeIf(candidate -> candidate.getState() == State.CORRUPTED);
+    isCorrupted = candidates.isEmpty();
+    input.position(input.limit());
   }
 }

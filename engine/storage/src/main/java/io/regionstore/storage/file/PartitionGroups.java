@@ -52,7 +52,7 @@ public final class PartitionGroups {
       FileAccess fileAccess, long fileId, List<BlockHandle> handles) {
     return Futures.collectAll(
             handles.stream()
-                .map(handle -> fileAccess.read(fileId, handle.offset(), handle.length()))
+                .map(handle -> BlockCodec.readVerifiedBlock(fileAccess, fileId, handle))
                 .toList())
         .thenApply(
             blocks -> {

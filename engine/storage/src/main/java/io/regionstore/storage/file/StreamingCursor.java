@@ -3,6 +3,7 @@ package io.regionstore.storage.file;
 import io.regionstore.protocol.ByteReader;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.FileAccess;
 import io.regionstore.storage.columnar.ColumnarBlock;
 import io.regionstore.storage.read.SourceCursor;
@@ -45,6 +46,9 @@ public final class StreamingCursor extends SourceCursor {
   private int requiredBytes = BlockCodec.HEADER_BYTES;
 
   private @Nullable CompletableFuture<byte[]> prefetch;
+
+  /** Whether the next block has failed its verification in {@code input}. */
+  private boolean isInputCorrupted;
 
   StreamingCursor(
       FileAccess fileAccess, long fileId, long startOffset, long endOffset, KeyBounds bounds) {
@@ -92,10 +96,43 @@ public final class StreamingCursor extends SourceCursor {
 
   @Override
   public CompletableFuture<Void> refillInput() {
+    if (isInputCorrupted) {
+      return rereadNextBlock();
+    }
     if (getAvailableBytes() >= requiredBytes || blockOffset + getAvailableBytes() >= endOffset) {
       return Futures.completedVoid();
     }
     return (prefetch != null ? prefetch : readFurtherInput()).thenAccept(this::appendInput);
+  }
+
+  /** Replaces the input with the next block from a copy of the file in which that is valid. */
+  private CompletableFuture<Void> rereadNextBlock() {
+    int length = (int) Math.min(MAX_READ_BYTES, endOffset - blockOffset);
+    return fileAccess
+        .readAndDecode(fileId, blockOffset, length, this::verifyFirstBlock)
+        .thenAccept(
+            bytes -> {
+              input = bytes;
+              inputPosition = 0;
+              prefetch = null;
+              requiredBytes = BlockCodec.HEADER_BYTES;
+              isInputCorrupted = false;
+            });
+  }
+
+  private byte[] verifyFirstBlock(byte[] bytes) {
+    long length =
+        bytes.length < BlockCodec.HEADER_BYTES
+            ? BlockCodec.HEADER_BYTES
+            : BlockCodec.getBlockLength(bytes, 0);
+    if (length > bytes.length) {
+      throw BlockCodec.createCorruptionException(
+          fileId,
+          "the block at offset %d has length %d, past offset %d"
+              .formatted(blockOffset, length, blockOffset + bytes.length));
+    }
+    BlockCodec.verifyBlock(bytes, 0, fileId, new BlockHandle(blockOffset, (int) length));
+    return bytes;
   }
 
   private void appendInput(byte[] bytes) {
@@ -119,25 +156,32 @@ public final class StreamingCursor extends SourceCursor {
     return fileAccess.read(fileId, offset, (int) Math.min(length, endOffset - offset));
   }
 
-  /** Returns false if the input lacks part of the block. Only data blocks are decoded. */
+  /**
+   * Returns false if the input lacks part of the block, or has a corrupt one. Only data blocks are
+   * decoded.
+   */
   private boolean decodeNextBlock() {
     long length =
         getAvailableBytes() < BlockCodec.HEADER_BYTES
             ? BlockCodec.HEADER_BYTES
             : BlockCodec.getBlockLength(input, inputPosition);
     if (length > Math.min(endOffset - blockOffset, Integer.MAX_VALUE)) {
-      throw BlockCodec.createCorruptionException(
-          fileId,
-          "the block at offset %d has length %d, past offset %d"
-              .formatted(blockOffset, length, endOffset));
+      isInputCorrupted = true;
+      return false;
     }
     requiredBytes = (int) length;
     if (getAvailableBytes() < requiredBytes) {
       return false;
     }
-    int contentLength =
-        BlockCodec.verifyBlock(
-            input, inputPosition, fileId, new BlockHandle(blockOffset, requiredBytes));
+    int contentLength;
+    try {
+      contentLength =
+          BlockCodec.verifyBlock(
+              input, inputPosition, fileId, new BlockHandle(blockOffset, requiredBytes));
+    } catch (StoreException _) {
+      isInputCorrupted = true;
+      return false;
+    }
     if (BlockCodec.getKind(input, inputPosition) == BlockCodec.DATA_KIND) {
       if (content.length < contentLength + ColumnarBlock.PADDING_BYTES) {
         content = new byte[contentLength + contentLength / 8 + ColumnarBlock.PADDING_BYTES];

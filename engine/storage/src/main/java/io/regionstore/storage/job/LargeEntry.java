@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.runtime.Futures;
 import io.regionstore.storage.LargeRowMemory;
+import io.regionstore.storage.file.BlockCodec;
 import io.regionstore.storage.file.ExternalValue;
 import io.regionstore.storage.read.StoredValues;
 import java.util.ArrayList;
@@ -58,9 +59,8 @@ record LargeEntry(StoredValues values, Consumer<List<ExternalValue.Content>> wri
           loading
               .thenCompose(
                   _ ->
-                      resources
-                          .fileAccess()
-                          .read(value.fileId(), value.handle().offset(), value.handle().length()))
+                      BlockCodec.readVerifiedBlock(
+                          resources.fileAccess(), value.fileId(), value.handle()))
               .thenCompose(block -> resources.runInBackground(() -> value.decodeContent(block)))
               .thenApply(contents::add);
     }

@@ -2,10 +2,8 @@ package io.regionstore.master.gc;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.FileService;
 import io.regionstore.fileservice.FileService.FileSummary;
-import io.regionstore.fileservice.erasure.RangeSource;
 import io.regionstore.fileservice.repair.ReferenceSource;
 import io.regionstore.log.LogService;
 import io.regionstore.master.store.MetadataRow;
@@ -15,10 +13,8 @@ import io.regionstore.master.store.ReferenceCounts;
 import io.regionstore.master.term.MasterTerm;
 import io.regionstore.protocol.FileReference;
 import io.regionstore.protocol.FileReferences;
-import io.regionstore.runtime.AsyncLoops;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
-import io.regionstore.storage.file.ChecksumScanner;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
@@ -146,24 +142,6 @@ public final class MetadataReferences implements ReferenceSource {
     return stores.getLast().getState().getReferenceCounts().isFileReferenced(fileId);
   }
 
-  @Override
-  public CompletableFuture<Boolean> verifyChecksums(long length, RangeSource content) {
-    var scanner = new ChecksumScanner();
-    List<Long> offsets =
-        LongStream.iterate(0, it -> it < length, it -> it + FileMethods.CHUNK_BYTES)
-            .boxed()
-            .toList();
-    return AsyncLoops.forEach(
-            term.getLoop(),
-            offsets,
-            1,
-            offset ->
-                content
-                    .readRange(offset, (int) Math.min(FileMethods.CHUNK_BYTES, length - offset))
-                    .thenAccept(scanner::addBytes))
-        .thenApply(_ -> scanner.isValid());
-  }
-
   boolean isLogReferenced(long logId) {
     return streamCounts().anyMatch(counts -> counts.isLogReferenced(logId));
   }
@@ -191,7 +169,8 @@ public final class MetadataReferences implements ReferenceSource {
     }
   }
 
-  private boolean isFileReferenced(long fileId) {
+  @Override
+  public boolean isFileReferenced(long fileId) {
     return streamCounts().anyMatch(counts -> counts.isFileReferenced(fileId));
   }
 

@@ -5,6 +5,7 @@ import io.regionstore.fileservice.FileWriter;
 import io.regionstore.runtime.Futures;
 import io.regionstore.storage.FileAccess;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Keeps the storage engine's files in the file service. */
 public final class StoreFileAccess implements FileAccess {
@@ -30,6 +31,12 @@ public final class StoreFileAccess implements FileAccess {
   @Override
   public CompletableFuture<byte[]> read(long fileId, long offset, int length) {
     return fileService.read(fileId, offset, length);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> readAndDecode(
+      long fileId, long offset, int length, Function<byte[], T> decoder) {
+    return fileService.readAndDecode(fileId, offset, length, decoder);
   }
 
   @Override

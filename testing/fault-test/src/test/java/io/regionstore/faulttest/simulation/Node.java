@@ -8,6 +8,7 @@ import io.regionstore.fileservice.server.FileServer;
 import io.regionstore.launcher.ClusterBinding;
 import io.regionstore.master.Master;
 import io.regionstore.region.core.RegionSettings;
+import io.regionstore.region.core.ReplicaScanner;
 import io.regionstore.regionserver.ShardedRegionServer;
 import io.regionstore.rpc.Address;
 import io.regionstore.runtime.Disk;
@@ -127,6 +128,8 @@ public final class Node {
     } else if (newService instanceof ShardedRegionServer server) {
       server.setStorageProvider(objectStore);
       server.setSourceTransports(index -> shardContexts.get(index).transport());
+    } else if (newService instanceof FileServer fileServer) {
+      fileServer.setScannerFactory(ReplicaScanner::new);
     }
     service = newService;
     context
