@@ -5,6 +5,7 @@ import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.regionstore.fileservice.disk.Page;
+import io.regionstore.fileservice.wire.BarrierResponse;
 import io.regionstore.fileservice.wire.BuildRequest;
 import io.regionstore.fileservice.wire.BuildResponse;
 import io.regionstore.fileservice.wire.CatalogVersionRequest;
@@ -134,7 +135,7 @@ public final class FileMethods {
   public record WriterMethods(
       RpcMethod<CreateRequest, NoContent> create,
       RpcMethod<AppendRequest, NoContent> append,
-      RpcMethod<WriterRequest, NoContent> barrier,
+      RpcMethod<WriterRequest, BarrierResponse> barrier,
       RpcMethod<WriterRequest, NoContent> finish) {}
 
   private FileMethods() {}
@@ -173,7 +174,12 @@ public final class FileMethods {
             trafficClass,
             AppendRequest.CODEC,
             Codec.forConstant(NoContent.getDefaultInstance())),
-        defineMethod(firstId + 2, "Confirm" + kindName, trafficClass, WriterRequest.parser()),
+        RpcMethod.ofProtobuf(
+            firstId + 2,
+            "Confirm" + kindName,
+            trafficClass,
+            WriterRequest.parser(),
+            BarrierResponse.parser()),
         defineMethod(firstId + 3, "Finish" + kindName, trafficClass, WriterRequest.parser()));
   }
 

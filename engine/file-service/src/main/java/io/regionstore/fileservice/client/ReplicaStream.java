@@ -1,7 +1,6 @@
 package io.regionstore.fileservice.client;
 
 import io.regionstore.fileservice.FileService.FileKind;
-import io.regionstore.fileservice.wire.NoContent;
 import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.EventLoop;
@@ -48,7 +47,7 @@ final class ReplicaStream {
     durableLength = Math.max(durableLength, endOffset);
   }
 
-  <Q> CompletableFuture<NoContent> call(RpcMethod<Q, NoContent> method, Q request) {
+  <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> method, Q request) {
     if (pendingCallCount++ == 0) {
       lastProgressNanos = loop.getMonotonicNanos();
     }

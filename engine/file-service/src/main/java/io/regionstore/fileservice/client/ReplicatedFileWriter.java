@@ -10,6 +10,7 @@ import io.regionstore.fileservice.FileMethods.WriterMethods;
 import io.regionstore.fileservice.FileService.FileKind;
 import io.regionstore.fileservice.FileWriter;
 import io.regionstore.fileservice.catalog.FileRecords;
+import io.regionstore.fileservice.wire.BarrierResponse;
 import io.regionstore.fileservice.wire.CreateRequest;
 import io.regionstore.fileservice.wire.ForwardingPeer;
 import io.regionstore.fileservice.wire.NoContent;
@@ -77,6 +78,7 @@ final class ReplicatedFileWriter implements FileWriter {
   /** A future that completes after {@code permit}, once two replicas have {@code length} bytes. */
   private record Waiter(long length, CompletableFuture<?> permit, CompletableFuture<Void> future) {}
 
+  private final EventLoop loop;
   private final long fileId;
   private final FileKind kind;
   private final boolean isMetadata;
@@ -113,7 +115,7 @@ final class ReplicatedFileWriter implements FileWriter {
       boolean isMetadata,
       List<ServerStatus> servers,
       Listener listener) {
-    EventLoop loop = context.environment().getEventLoop();
+    this.loop = context.environment().getEventLoop();
     this.fileId = fileId;
     this.kind = kind;
     this.isMetadata = isMetadata;
@@ -489,13 +491,24 @@ final class ReplicatedFileWriter implements FileWriter {
 
   private CompletableFuture<?> callBarrier(ReplicaStream replica) {
     // Recovery does not fence a sealed file, so no barrier may be sent once a seal has begun.
-    return isOpen()
-        ? callReplica(replica, methods.barrier(), createWriterRequest(replica))
-        : rejectCall();
+    if (!isOpen()) {
+      return rejectCall();
+    }
+    long sendNanos = loop.getMonotonicNanos();
+    return callReplica(replica, methods.barrier(), createWriterRequest(replica))
+        .thenAccept(response -> reportClock(replica, response, sendNanos));
   }
 
-  private <Q> CompletableFuture<NoContent> callReplica(
-      ReplicaStream replica, RpcMethod<Q, NoContent> method, Q request) {
+  private void reportClock(ReplicaStream replica, BarrierResponse response, long sendNanos) {
+    if (response.hasWallClockMicros()) {
+      directory
+          .getClockListener()
+          .recordClock(replica.getServer().getName(), response.getWallClockMicros(), sendNanos);
+    }
+  }
+
+  private <Q, R> CompletableFuture<R> callReplica(
+      ReplicaStream replica, RpcMethod<Q, R> method, Q request) {
     return replica
         .call(method, request)
         .whenComplete(

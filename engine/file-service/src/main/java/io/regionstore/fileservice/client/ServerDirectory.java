@@ -58,6 +58,12 @@ public final class ServerDirectory {
 
   private static final Duration MIN_URGENT_PROBE_INTERVAL = Duration.ofMillis(100);
 
+  /** Receives the wall clock in each response to a barrier, before the barrier completes. */
+  public interface ClockListener {
+    /** The clock was read between the monotonic time {@code sendNanos} and this call. */
+    void recordClock(String serverName, long wallClockMicros, long sendNanos);
+  }
+
   private final ProcessContext context;
   private final Catalog catalog;
   private final boolean isForwardingEnabled;
@@ -67,6 +73,7 @@ public final class ServerDirectory {
   private final Queue<RemoteServer> probeOrder = new ArrayDeque<>();
   private final CompletableFuture<Void> discovery = new CompletableFuture<>();
   private CompletableFuture<Void> listing = Futures.completedVoid();
+  private ClockListener clockListener = (_, _, _) -> {};
   private long pollCount;
   private long nextUrgentProbeNanos;
   private boolean hasLocalLogServer;
@@ -94,6 +101,14 @@ public final class ServerDirectory {
         () -> pollCount < STARTUP_POLL_COUNT ? STARTUP_POLL_INTERVAL : POLL_INTERVAL,
         () -> !isStopped,
         () -> pollServers().thenRun(pollListener));
+  }
+
+  public void setClockListener(ClockListener clockListener) {
+    this.clockListener = clockListener;
+  }
+
+  ClockListener getClockListener() {
+    return clockListener;
   }
 
   void stop() {

@@ -18,6 +18,7 @@ import io.regionstore.fileservice.disk.Extent;
 import io.regionstore.fileservice.disk.Page;
 import io.regionstore.fileservice.disk.SpaceClass;
 import io.regionstore.fileservice.erasure.ShardIds;
+import io.regionstore.fileservice.wire.BarrierResponse;
 import io.regionstore.fileservice.wire.BuildRequest;
 import io.regionstore.fileservice.wire.BuildResponse;
 import io.regionstore.fileservice.wire.CatalogVersionRequest;
@@ -110,7 +111,7 @@ final class ReplicaService {
         List.of(FileMethods.LOG_SEGMENT_WRITER, FileMethods.STORE_FILE_WRITER)) {
       serveCommand(methods.create(), this::createReplica);
       serveCommand(methods.append(), this::append);
-      serveCommand(methods.barrier(), this::confirmNotFenced);
+      serve(methods.barrier(), this::confirmNotFenced);
       serveCommand(methods.finish(), this::finishReplica);
     }
     serve(FileMethods.FORWARD_APPEND, this::appendAndForward);
@@ -215,9 +216,12 @@ final class ReplicaService {
     return forwarder.forwardAppend(request, append(request));
   }
 
-  private CompletableFuture<Void> confirmNotFenced(WriterRequest request) {
+  private CompletableFuture<BarrierResponse> confirmNotFenced(WriterRequest request) {
     getWriterReplica(request.getFileId(), request.getIncarnation()).checkWritable();
-    return Futures.completedVoid();
+    return completedFuture(
+        BarrierResponse.newBuilder()
+            .setWallClockMicros(context.environment().getWallClockMicros())
+            .build());
   }
 
   private CompletableFuture<Void> finishReplica(WriterRequest request) {

@@ -12,6 +12,7 @@ import io.regionstore.fileservice.FileWriter;
 import io.regionstore.fileservice.SimulatedFileCluster;
 import io.regionstore.fileservice.SimulatedFileCluster.Client;
 import io.regionstore.fileservice.SimulatedFileCluster.Node;
+import io.regionstore.fileservice.wire.BarrierResponse;
 import io.regionstore.fileservice.wire.CreateRequest;
 import io.regionstore.fileservice.wire.FenceResponse;
 import io.regionstore.fileservice.wire.FileRequest;
@@ -215,7 +216,7 @@ class FencingTest {
   private void assertWriterRejected(long incarnation, ErrorCode expectedCode) {
     assertThat(cluster.awaitFailure(appendContent(incarnation, 0)).getCode())
         .isEqualTo(expectedCode);
-    CompletableFuture<NoContent> barrier =
+    CompletableFuture<BarrierResponse> barrier =
         cluster.call(client, node, WRITER.barrier(), createWriterRequest(incarnation));
     assertThat(cluster.awaitFailure(barrier).getCode()).isEqualTo(expectedCode);
   }
