@@ -4,10 +4,9 @@ An independent model tester paused the machine of the only region server for 25 
 
 The [fix for backdated puts](paused-region-server-backdates-puts.md) fenced a silent server only when its silence mattered to an age limit. A change's position is a time too.
 
-If any table has a change stream, the tolerated silence is now at most 1 s, so the usual timeout decides.
+At first, the usual timeout therefore applied if any table had a change stream. Without a stream, the puts before the first heartbeat still got timestamps that were behind by the pause, up to 1% of the shortest age limit.
+A fence for every cluster was rejected, because it would undo the [fix for partitioned masters](partitioned-masters-depose-each-other-and-fence-all-servers.md).
 
-The cost, not measured: in such a cluster, region servers that reach neither the master nor a coordinator are fenced after 10 s, as in 0.4.0. A cap for every cluster was rejected, because it would undo the [fix for partitioned masters](partitioned-masters-depose-each-other-and-fence-all-servers.md).
+The server now [detects its pause itself](paused-region-server-backdates-puts.md#second-fix-a-clock-reading-after-each-arrival), and every write waits up to 10 s for the master's vote. That file has the cost.
 
-What remains: without a stream, the puts before the first heartbeat get timestamps that are behind by the pause, up to 1% of the shortest age limit. A read of a time range can miss them.
-
-Tests in `PausedHostTest`: `pausedRegionServersBackdateNoChange`, and the expected failure `timestampIsBehindAfterPauseWithoutChangeStream`.
+Tests in `PausedHostTest`: `pausedRegionServersBackdateNoChange` and `pausedRegionServersBackdateNoTimestampWithinToleranceOfAgeLimit`.

@@ -4,11 +4,38 @@ An independent model tester paused the machine of the only region server for 20 
 
 A master that reaches no region server [fences none](partitioned-masters-depose-each-other-and-fence-all-servers.md). So the server kept its log, and assigned timestamps before the first heartbeat. None of its clocks had counted the pause.
 
-The master now applies the verdict once the silence exceeds 1% of the shortest age limit of any table, unless the coordinators still get the server's heartbeats. The file servers' clocks could tell the server of its pause instead, but that changes the log's protocol and every acknowledgement, and was not tried.
+## First fix: a fence
 
-The cost: with an age limit, region servers that reach neither the master nor a coordinator for that long are fenced, as 0.4.0 did after 10 s. For a limit of 30 days, that takes 7 hours.
+The master fenced a server whose silence exceeded 1% of the shortest age limit, and [later](paused-region-server-backdates-changes.md) any silent server of a cluster with a change stream.
+That needs a running master. The tester's random checker still lost puts when a host with a master and a region server paused while the other master was stopped. Smaller pauses still backdated timestamps, which 0.4.0 had prevented.
 
-With no master running, nothing fences a paused server. The tester's random checker showed that after the fix, in both events in which a host with a master and a region server paused while the other master was stopped too.
-Only one other host had resumed then. Counting such a tie of the responding clocks as a lag would shorten the window, but not close it before the first poll, and was not tried.
+## Second fix: a clock reading after each arrival
 
-Tests: `PausedHostTest.pausedRegionServersBackdateNoPut`, and the expected failure `putExpiresEarlyAfterPauseWithoutMaster`.
+A pause can begin at any moment, and leaves no local trace. So only a message that is sent after a request's arrival can exclude one.
+A barrier's response now has the file server's wall clock. A write waits for such a barrier before it is applied, and a read under an age limit is repeated if its barrier shows that its time was behind (`ClockCheck`).
+A clock that has jumped ahead is a lag until the master has voted on later readings, like a jump of the server's own clock. After that vote, its lead counts as its error, so one wrong clock stops writes for one vote (`PeerClockJumps`).
+For 10 s, every write waits for that vote. Afterwards the rule of 1% applies, so tables without an age limit take writes without a master. Both fence rules are deleted.
+
+Two rules of the master had to follow, or its vote would have dismissed the evidence. Without a majority, half of the responding hosts now report a lag. And a heartbeat dates its vote no later than the server's last response, because one that was sent during the pause can arrive after it.
+
+| rejected by reading | reason |
+| --- | --- |
+| A lease on the time, or a comparison of the wall and monotonic clocks | Both clocks stop, so the lease is still valid at the resume |
+| The clock in the acknowledgement of the append | The entry is stored by then, and a replay or a retry would keep its timestamp |
+| The replicas refuse an append with a stale time | A replica on the paused machine accepts it, and a recovery may use that replica |
+| The time in the client's operation id | A gateway can pause with the server, and a new client takes its time from a paused process |
+| The file servers' monotonic clocks | They omit a suspend or reboot of their own hosts during the pause |
+| The existing read barrier | Under load an append carries it, so each write would wait for two commits |
+
+## Cost
+
+Each write waits for one more round trip to the file servers, which concurrent requests share.
+
+A file server's clock that jumps ahead stops the writes of its logs until the next vote. While no master runs, it stops those without a timestamp under an age limit until one does.
+
+## What remains
+
+If two of the log's three file servers pause too, the server and its quorum observe the same as without a pause. The third is asked at least every 100 ms under load, and ends that if it kept running.
+Waiting for all three would stop writes whenever one file server is slow or down. File servers of 0.4.0 report no clock, and region servers of 0.4.0 read none, so a rolling upgrade is exposed until both roles have the new build.
+
+Tests in `PausedHostTest`: `putKeepsItsLifetimeAfterPause`, `requestsUseNoExpiredCellAfterPause`, `pausedRegionServersBackdateNoPut`, and the expected failure `putExpiresEarlyAfterPauseTogetherWithLogReplicas`.

@@ -13,5 +13,7 @@
 **Cost.** A pass over the tables each second, which was not measured, and one change of the schema per such table.
 
 **Remains.** Start times between the true start and the confirmation stay refused.
+If an operator confirms clocks that are behind, the start falls too, and a consumer can start before the stream without an error. A later jump forward could raise it again, but the cluster observes the same if fast clocks dated the stream and its virtual machines pause after their correction.
+A raised start would there end every running consumer that began in between, because each poll checks its start. That was rejected by reading. `ClockCorrectionTest#confirmationOfSlowClocksLowersStartOfStreamPermanently` is the expected failure.
 
 **Tests.** `StreamHistoryTest#acceptsStartTimeAfterCorrectionOfClocksThatDatedStream` and `ClockCorrectionTest#correctionLowersStartOfStreamThatWasEnabledDuringError`.

@@ -21,12 +21,10 @@ These come from reading the code. None was reproduced.
 
 - A restore's clone and `createReplica` send no drop count.
 - A resumed import [can count earlier rows as its own](../bugs/resumed-import-counts-earlier-rows.md) after a merge, in its report.
-- A confirmed time that is behind lowers a stream's start for good, so a consumer can then start before the stream without an error.
 - Range deletes locked their keys for 2 to 3 s without an outage, and twice for over a minute in a restart on overloaded CPUs. That was seen, but not traced.
 
 ### Clocks
 
-- A promotion or backup during a wrong jump of the source's clocks keeps that lifetime extension.
 - A region server that starts within about 200 ms of its master's resume gets that master's stale time.
 - Once, `clock status` found no active master for 30 s after a pause, and once a master refused connections after one. Neither log was kept.
 

@@ -31,6 +31,12 @@ final class BarrierQueue {
     return groups.getLast().future();
   }
 
+  /** Adds a group of one, because a shared future runs its dependents in reverse order. */
+  CompletableFuture<Void> addOrderedBarrier() {
+    closedSequence = lastSequence;
+    return addBarrier();
+  }
+
   boolean isEmpty() {
     return groups.isEmpty();
   }

@@ -64,9 +64,11 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
   private final BatchQueue batches;
   private final DictionaryWriter dictionaries;
   private final BarrierQueue barriers;
+  private final BarrierQueue clockBarriers;
   private final StallFilter stallFilter;
   private final SendPacer appendPacer;
   private final SendPacer barrierPacer;
+  private final SendPacer clockBarrierPacer;
   private final CompletableFuture<WriteAheadLog> startedFuture = new CompletableFuture<>();
   private final CompletableFuture<Void> fencedFuture = new CompletableFuture<>();
   private @Nullable LogFencedException closedFailure;
@@ -103,10 +105,12 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     this.dictionaries =
         new DictionaryWriter(batches, () -> scheduleBatch(/* isContended= */ false));
     this.barriers = new BarrierQueue(loop);
+    this.clockBarriers = new BarrierQueue(loop);
     this.stallFilter = new StallFilter(CHECK_INTERVAL, loop.getMonotonicNanos());
     Duration maxUnresponsiveTime = interval.multipliedBy(2);
     this.appendPacer = new SendPacer(loop, maxUnresponsiveTime, this::sendBatches);
     this.barrierPacer = new SendPacer(loop, maxUnresponsiveTime, this::sendBarrier);
+    this.clockBarrierPacer = new SendPacer(loop, maxUnresponsiveTime, this::sendBarrier);
     this.segments =
         new SegmentChain(
             environment, fileService, new LogRecordWriter(records, logId), logId, this);
@@ -170,6 +174,17 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
   }
 
   @Override
+  public CompletableFuture<Void> awaitClockBarrier() {
+    if (closedFailure != null) {
+      return failedFuture(closedFailure);
+    }
+    if (!isBarrierInFlight) {
+      clockBarrierPacer.scheduleSend(batches.hasUnsent() || batches.getSentCount() > 0);
+    }
+    return clockBarriers.addOrderedBarrier();
+  }
+
+  @Override
   public void truncateThrough(long lsn) {
     segments.truncateThrough(lsn);
   }
@@ -218,11 +233,15 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
         stallFilter.excludePauses(measureStallNanos(), loop.getMonotonicNanos()));
   }
 
+  private long getBarrierWaitNanos() {
+    return Math.max(barriers.getWaitNanos(), clockBarriers.getWaitNanos());
+  }
+
   private long measureStallNanos() {
     long appendStallNanos = batches.getStallNanos();
     long unresponsiveNanos =
         Math.min(
-            Math.max(appendStallNanos, barriers.getWaitNanos()),
+            Math.max(appendStallNanos, getBarrierWaitNanos()),
             loop.getMonotonicNanos() - lastResponseNanos);
     return Math.max(unresponsiveNanos, appendStallNanos - DISK_STALL_GRACE.toNanos());
   }
@@ -240,6 +259,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
       segments.close();
       batches.failAll(failure);
       barriers.failAll(failure);
+      clockBarriers.failAll(failure);
       startedFuture.completeExceptionally(failure);
       fencedFuture.complete(null);
     }
@@ -330,11 +350,17 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
 
   private void sendBarrier() {
     Segment segment = getUsableSegment();
-    if (segment == null || isBarrierInFlight || !barriers.hasUnsent()) {
+    if (segment == null
+        || isBarrierInFlight
+        || !(barriers.hasUnsent() || clockBarriers.hasUnsent())) {
       return;
     }
     long barrierSequence = barriers.markSent();
+    long clockBarrierSequence = clockBarriers.markSent();
     isBarrierInFlight = true;
+    // A write waits for this barrier and then for a commit, so it must not take a whole interval.
+    clockBarrierPacer.recordSend(
+        (groupCommitIntervalNanos + lastExtraIntervalNanos) / BARRIERS_PER_INTERVAL);
     // Under heavy writes, the messages of frequent barriers would take a tenth of the event loop.
     barrierPacer.recordSend(
         groupCommitIntervalNanos / BARRIERS_PER_INTERVAL
@@ -347,7 +373,11 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
           if (barriers.hasUnsent()) {
             barrierPacer.scheduleSend(true);
           }
+          if (clockBarriers.hasUnsent()) {
+            clockBarrierPacer.scheduleSend(true);
+          }
           barriers.completeThrough(barrierSequence);
+          clockBarriers.completeThrough(clockBarrierSequence);
         });
   }
 
@@ -417,10 +447,12 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     segments.rollTo(spare, batches.getSentCount() > 0);
     batches.requeueSentBatches();
     barriers.requeueSentGroups();
+    clockBarriers.requeueSentGroups();
     isBarrierInFlight = false;
     stalledCheckCount = 0;
     appendPacer.scheduleSend(false);
     barrierPacer.scheduleSend(false);
+    clockBarrierPacer.scheduleSend(false);
     if (hasPredecessor) {
       environment.reachFailpoint(Failpoint.LOG_ROLLED);
     }
@@ -431,7 +463,7 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     stallFilter.recordCheck(measureStallNanos(), loop.getMonotonicNanos());
     segments.probeSpares();
     if (batches.getStallNanos() < CHECK_INTERVAL.toNanos()
-        && barriers.getWaitNanos() < CHECK_INTERVAL.toNanos()) {
+        && getBarrierWaitNanos() < CHECK_INTERVAL.toNanos()) {
       stalledCheckCount = 0;
       stalledCheckLimit = MIN_STALLED_CHECK_COUNT;
     } else {

@@ -39,6 +39,12 @@ public interface WriteAheadLog {
    */
   CompletableFuture<Void> awaitReadBarrier();
 
+  /**
+   * A read barrier that no append carries, so that its responses report the replicas' clocks to the
+   * file service's listener. These barriers complete in the order of their calls.
+   */
+  CompletableFuture<Void> awaitClockBarrier();
+
   /** Permits the deletion of the segments that hold no entry after {@code lsn}. */
   void truncateThrough(long lsn);
 

@@ -208,6 +208,10 @@ final class ActiveMaster {
     new SnapshotCleaner(term, store).start();
     undoExpirer.start();
     term.repeatTask(Duration.ofSeconds(1), "lowering stream starts", tableAdmin::lowerStreamStarts);
+    term.repeatTask(
+        Duration.ofSeconds(1),
+        "confirming lifetime extensions",
+        tableAdmin::confirmLifetimeExtensions);
     snapshotLeases.start();
     term.runInBackground(undoSnapshots.rollBackPendingSchemaChanges(), "rolling back drops");
     term.runInBackground(tableAdmin.finishDrops(), "finishing a drop");

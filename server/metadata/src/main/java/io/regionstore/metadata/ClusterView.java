@@ -25,6 +25,14 @@ public interface ClusterView {
 
   ClusterTimes getClusterTimes();
 
+  /**
+   * Returns whether the clock of a log replica has just jumped ahead of cluster time, so that a
+   * write should wait for the master's next vote.
+   */
+  default boolean isAwaitingClockVote() {
+    return false;
+  }
+
   /** Returns the clock of operation ids, or 0 while it is unknown. */
   default long getUptimeMicros() {
     return 0;

@@ -18,9 +18,13 @@ import java.util.function.LongSupplier;
 final class ClockReplica {
   private static final long NO_OFFSET = Long.MIN_VALUE;
 
+  /** Covers a master failover. Afterwards, only the writes that the lag would harm are refused. */
+  private static final long VOTE_TIMEOUT_MICROS = 10_000_000;
+
   private final LongSupplier wallClockMicros;
   private final LongSupplier monotonicNanos;
   private final WallClockJumpDetector jumpDetector;
+  private final PeerClockJumps peerJumps = new PeerClockJumps();
   private long offsetMicros = NO_OFFSET;
   private long trustedOffsetMicros;
   private long erasureOffsetMicros;
@@ -58,7 +62,10 @@ final class ClockReplica {
     }
     long wallMicros = wallClockMicros.getAsLong();
     long nowMicros = getMonotonicMicros();
-    long jumpMicros = jumpDetector.computeJumpMicros(wallMicros - nowMicros);
+    long jumpMicros =
+        Math.max(
+            jumpDetector.computeJumpMicros(wallMicros - nowMicros),
+            peerJumps.computeLagMicros(offsetMicros + reportedLagMicros));
     return new ClusterTimes(
         nowMicros + offsetMicros,
         nowMicros + erasureOffsetMicros,
@@ -67,6 +74,23 @@ final class ClockReplica {
         nowMicros + protectedOffsetMicros,
         reportedLagMicros + jumpMicros,
         Math.max(reportedLagMicros + jumpMicros, Math.max(maxLagMicros, maxLatestLagMicros)));
+  }
+
+  /** Records a file server's clock that was read since the monotonic time {@code sendNanos}. */
+  void recordPeerClock(String serverName, long peerMicros, long sendNanos) {
+    if (offsetMicros != NO_OFFSET) {
+      long nowMicros = getMonotonicMicros();
+      peerJumps.recordReading(
+          serverName,
+          peerMicros - nowMicros,
+          peerMicros - sendNanos / 1_000,
+          offsetMicros + reportedLagMicros,
+          nowMicros);
+    }
+  }
+
+  boolean isAwaitingVote() {
+    return peerJumps.hasJumpSince(getMonotonicMicros() - VOTE_TIMEOUT_MICROS);
   }
 
   List<LifetimeExtension> getLifetimeExtensions() {
@@ -94,8 +118,10 @@ final class ClockReplica {
             ? 0
             : ClusterTimes.filterForwardStep(
                 heartbeat.getReportedTimeMicros() - nowMicros - offsetMicros);
-    jumpDetector.recordVote(
-        heartbeat.hasVoteStartMicros() ? heartbeat.getVoteStartMicros() : Long.MAX_VALUE);
+    long voteStartMicros =
+        heartbeat.hasVoteStartMicros() ? heartbeat.getVoteStartMicros() : Long.MAX_VALUE;
+    jumpDetector.recordVote(voteStartMicros);
+    peerJumps.recordVote(voteStartMicros, offsetMicros + reportedLagMicros);
     // A master of 0.4.0 sends neither field, and the cells must keep their lifetimes under it.
     lifetimeExtensions =
         heartbeat.hasVoteStartMicros()

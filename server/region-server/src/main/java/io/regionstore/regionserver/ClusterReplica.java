@@ -72,6 +72,10 @@ final class ClusterReplica implements ClusterView {
     return schemasTerm == masterTerm ? schemas.mapVersion() : 0;
   }
 
+  void recordPeerClock(String serverName, long wallClockMicros, long sendNanos) {
+    clock.recordPeerClock(serverName, wallClockMicros, sendNanos);
+  }
+
   boolean hasMap() {
     return schemas.mapVersion() > 0;
   }
@@ -113,6 +117,11 @@ final class ClusterReplica implements ClusterView {
   @Override
   public ClusterTimes getClusterTimes() {
     return clock.getTimes();
+  }
+
+  @Override
+  public boolean isAwaitingClockVote() {
+    return clock.isAwaitingVote();
   }
 
   @Override

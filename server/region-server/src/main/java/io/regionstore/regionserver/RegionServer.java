@@ -137,6 +137,7 @@ public final class RegionServer implements Service {
             this::startIncarnation);
     sourceClients = new SourceClients(process.environment(), process::transport);
     cluster = new ClusterReplica(process.environment(), heartbeatResponder.getMap());
+    fileService.getDirectory().setClockListener(cluster::recordPeerClock);
     IntSupplier serverCount = () -> cluster.getMemtableUsage().getServerCount();
     coordinationProbe = new OutageProbe(process.environment().getEventLoop(), serverCount);
     masterProbe = new OutageProbe(process.environment().getEventLoop(), serverCount);

@@ -258,7 +258,7 @@ public final class RegionHost {
     return Futures.invoke(
         () ->
             request.length() == 0
-                ? CompletableFuture.completedFuture(timestampHandler.assignTimestamp(request))
+                ? timestampHandler.assignTimestamp(request)
                 : writeHandler.write(request));
   }
 

@@ -225,7 +225,8 @@ public final class BackupAdmin {
       SnapshotWriter.appendRegion(
           summary,
           RestoreRules.expireOperationIds(
-              RecordTransitions.copyForSnapshot(region), clock.getUptimeMicros()),
+              RestoreRules.clearExplicitTimestampBounds(RecordTransitions.copyForSnapshot(region)),
+              clock.getUptimeMicros()),
           edit);
     }
     snapshot.setIsLoading(!request.getRegionsList().getLast().getEndKey().isEmpty());

@@ -20,6 +20,7 @@ import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -121,26 +122,14 @@ public final class ClockVoters {
   }
 
   /**
-   * Returns how much of {@code maxMicros} a majority of the known or of the responding hosts has
-   * run while this machine's monotonic clock has not. That part counts in no later call.
+   * Returns how much of {@code maxMicros} half of the known or of the responding hosts have run
+   * while this machine's monotonic clock has not. That part counts in no later call.
    */
   long consumePauseMicros(long maxMicros) {
-    var pausesByHost = new HashMap<String, Long>();
-    var respondingHosts = new HashSet<String>();
-    for (ClockVoter voter : state.getClockVoters()) {
-      findSample(voter, MAX_SAMPLE_AGE).ifPresent(_ -> respondingHosts.add(getHost(voter)));
-      pausesByHost.merge(
-          getHost(voter),
-          Math.max(
-              heartbeatPauses.getPauseMicros(voter.getName()),
-              pollPauses.getPauseMicros(voter.getName())),
-          Math::max);
-    }
-    long medianMicros = computeMedianMicros(pausesByHost.values());
-    pausesByHost.keySet().retainAll(respondingHosts);
-    if (!pausesByHost.isEmpty()) {
-      medianMicros = Math.max(medianMicros, computeMedianMicros(pausesByHost.values()));
-    }
+    Map<String, Long> pausesByHost = mapPausesByHost();
+    long medianMicros = selectUpperMedian(pausesByHost.values());
+    pausesByHost.keySet().retainAll(mapRespondingOffsetsByHost().keySet());
+    medianMicros = Math.max(medianMicros, selectUpperMedian(pausesByHost.values()));
     long pauseMicros = Math.clamp(medianMicros, 0, maxMicros);
     discardBootClocksBeforePause(pauseMicros);
     heartbeatPauses.subtractPause(pauseMicros);
@@ -148,10 +137,39 @@ public final class ClockVoters {
     return pauseMicros;
   }
 
-  private static long computeMedianMicros(Collection<Long> pausesMicros) {
-    return ClockBounds.computeMedian(
-            pausesMicros.stream().map(micros -> new ClockBounds(micros, micros)).toList())
-        .minOffsetMicros();
+  /**
+   * Returns how far two hosts are ahead of {@code offsetMicros} by both their wall and monotonic
+   * clocks. The other hosts have then paused with this one, even if they are a majority.
+   */
+  long computePauseLagMicros(long offsetMicros) {
+    Map<String, Long> pausesByHost = mapPausesByHost();
+    return mapRespondingOffsetsByHost().entrySet().stream()
+        .map(
+            host ->
+                Math.min(
+                    host.getValue() - offsetMicros, pausesByHost.getOrDefault(host.getKey(), 0L)))
+        .sorted(Comparator.reverseOrder())
+        .skip(1)
+        .findFirst()
+        .orElse(0L);
+  }
+
+  private Map<String, Long> mapPausesByHost() {
+    var pausesByHost = new HashMap<String, Long>();
+    for (ClockVoter voter : state.getClockVoters()) {
+      pausesByHost.merge(
+          getHost(voter),
+          Math.max(
+              heartbeatPauses.getPauseMicros(voter.getName()),
+              pollPauses.getPauseMicros(voter.getName())),
+          Math::max);
+    }
+    return pausesByHost;
+  }
+
+  /** Returns the highest value that half of {@code values} reach, or 0 if there is none. */
+  private static long selectUpperMedian(Collection<Long> values) {
+    return values.stream().sorted().skip(values.size() / 2).findFirst().orElse(0L);
   }
 
   /**
@@ -176,10 +194,25 @@ public final class ClockVoters {
     return ClockBounds.computeMedian(listHostClocks());
   }
 
-  /** Bounds the median clock of the hosts that respond. */
-  ClockBounds computeRespondingMedianBounds() {
-    return ClockBounds.computeMedian(
-        listHostClocks().stream().filter(ClockBounds::hasMinimum).toList());
+  /** Returns how far half of the responding hosts are ahead of {@code offsetMicros}. */
+  long computeRespondingLeadMicros(long offsetMicros) {
+    return selectUpperMedian(
+        mapRespondingOffsetsByHost().values().stream()
+            .map(micros -> micros - offsetMicros)
+            .toList());
+  }
+
+  /** Returns lower bounds on the offsets of the wall clocks. */
+  private Map<String, Long> mapRespondingOffsetsByHost() {
+    var offsetsByHost = new HashMap<String, Long>();
+    groupSamplesByHost()
+        .forEach(
+            (host, samples) -> {
+              if (!samples.isEmpty()) {
+                offsetsByHost.put(host, ClockBounds.computeMedian(samples).minOffsetMicros());
+              }
+            });
+    return offsetsByHost;
   }
 
   /** Returns the monotonic time that all counted readings follow, unless there is none. */
@@ -207,13 +240,17 @@ public final class ClockVoters {
   }
 
   private List<ClockBounds> listHostClocks() {
+    return groupSamplesByHost().values().stream().map(ClockBounds::computeMedian).toList();
+  }
+
+  private Map<String, List<ClockBounds>> groupSamplesByHost() {
     var clocksByHost = new HashMap<String, List<ClockBounds>>();
     for (ClockVoter voter : state.getClockVoters()) {
       List<ClockBounds> clocks =
           clocksByHost.computeIfAbsent(getHost(voter), _ -> new ArrayList<>());
       findSample(voter, MAX_SAMPLE_AGE).ifPresent(sample -> clocks.add(sample.bounds()));
     }
-    return clocksByHost.values().stream().map(ClockBounds::computeMedian).toList();
+    return clocksByHost;
   }
 
   BootClocks getBootClocks() {

@@ -10,6 +10,7 @@ import io.regionstore.master.store.MetadataState;
 import io.regionstore.master.store.MetadataStore;
 import io.regionstore.master.term.MasterSettings;
 import io.regionstore.master.term.MasterTerm;
+import io.regionstore.protocol.AgeLimits;
 import io.regionstore.protocol.ClockStatus;
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.HeartbeatRequest;
@@ -92,7 +93,7 @@ public final class ClusterClock {
   private long provedDowntimeMicros;
   private long maxLagMicros = Long.MAX_VALUE;
 
-  /** How far the median of the responding hosts is ahead, while that is no majority. */
+  /** How far the responding hosts are ahead, while they are no majority. */
   private long reportedLagMicros;
 
   /** The monotonic time that all readings of the last vote follow. */
@@ -100,8 +101,6 @@ public final class ClusterClock {
 
   /** As {@link #voteStartMicros}, for the last vote that has bounded the lag. */
   private long majorityVoteStartMicros = Long.MIN_VALUE;
-
-  private long lagToleranceMicros = Long.MAX_VALUE;
 
   /** The lowest {@link #maxLagMicros} of this term: how far an earlier term's time can be ahead. */
   private long uncertaintyMicros = Long.MAX_VALUE;
@@ -228,14 +227,42 @@ public final class ClusterClock {
 
   /** Returns {@code schema} with this cluster's lifetime extensions, for a backup or a replica. */
   public TableSchema exportSchema(TableSchema schema) {
-    return schema.toBuilder().addAllLifetimeExtensions(steps.listExtensions()).build();
+    return schema.toBuilder()
+        .addAllLifetimeExtensions(steps.getExtensions().exportExtensions())
+        .build();
   }
 
   /** Returns those of {@code extensions} that a table in this cluster has to store. */
   public List<LifetimeExtension> importExtensions(List<LifetimeExtension> extensions) {
-    return LifetimeExtensions.selectReached(extensions, estimateLatestTimeMicros()).stream()
-        .filter(extension -> !steps.getExtensions().tracksInterval(extension))
+    return extensions.stream()
+        .filter(
+            extension -> !isInFuture(extension) && !steps.getExtensions().tracksInterval(extension))
         .toList();
+  }
+
+  /**
+   * Returns the stored {@code extensions} of a table after the verdict of a confirmed time, which
+   * drops those of a wrong jump. Without such a time, it returns them unchanged.
+   */
+  public List<LifetimeExtension> confirmExtensions(List<LifetimeExtension> extensions) {
+    return extensions.isEmpty() || mayBeBehind()
+        ? extensions
+        : extensions.stream()
+            .filter(extension -> !isInFuture(extension))
+            .map(extension -> extension.toBuilder().setIsConfirmed(true).build())
+            .toList();
+  }
+
+  /** Returns whether the jump of {@code extension} is wrong, unless this cluster is behind. */
+  private boolean isInFuture(LifetimeExtension extension) {
+    return !extension.getIsConfirmed()
+        && !LifetimeExtensions.isReached(extension, estimateLatestTimeMicros());
+  }
+
+  private boolean mayBeBehind() {
+    return !isSynchronized()
+        || hasUnconfirmedStep()
+        || steps.getExtensions().getMaxErrorMicros() > 0;
   }
 
   /** Returns the latest time that may be correct. It is unbounded until a majority has voted. */
@@ -245,6 +272,16 @@ public final class ClusterClock {
 
   /** Returns the schema of a backup with final times. See {@link ClockMigration}. */
   public TableSchema importSchema(TableSchema schema) {
+    StoreException.checkArgument(
+        (AgeLimits.findShortestMicros(schema) == Long.MAX_VALUE
+                && schema.getRetiredRulesCount() == 0)
+            || schema.getLifetimeExtensionsList().stream()
+                .noneMatch(
+                    extension ->
+                        isInFuture(extension) && !steps.getExtensions().tracksInterval(extension))
+            || !mayBeBehind(),
+        "the backup follows a jump of its cluster's clocks to a time that this cluster has not reached, and this cluster's clocks may be behind: "
+            + ClusterTimes.CONFIRMATION_ADVICE);
     return ClockMigration.finalizeBackupSchema(
         schema.toBuilder()
             .clearLifetimeExtensions()
@@ -273,11 +310,6 @@ public final class ClusterClock {
         .setLacksMajorityWithoutMaster(!voters.hasMajorityWithout(term.getContext().name()))
         .addAllUnresponsiveProcessNames(voters.listUnresponsiveNames())
         .build();
-  }
-
-  /** Returns how far a server's time may be behind under every table's age limits and stream. */
-  public long getLagToleranceMicros() {
-    return lagToleranceMicros;
   }
 
   public boolean hasUnconfirmedStep() {
@@ -338,16 +370,20 @@ public final class ClusterClock {
    * @param maxMonotonicLeadMicros bounds this process's monotonic clock minus the receiver's
    * @param leadFallMicros when that bound last fell. An earlier vote may lack a pause of this
    *     machine
+   * @param lastResponseMicros when that bound was measured. It omits a later pause of the receiver
    */
   public void attachTimes(
-      HeartbeatRequest.Builder heartbeat, long maxMonotonicLeadMicros, long leadFallMicros) {
+      HeartbeatRequest.Builder heartbeat,
+      long maxMonotonicLeadMicros,
+      long leadFallMicros,
+      long lastResponseMicros) {
     ClusterTimes times = computeTimes();
     heartbeat
         .setClockSequence(++lastSequence)
         .setIsClusterTimeLowerBound(!hasSynchronized())
         .setMaxClusterTimeLagMicros(hasSynchronized() ? 0 : maxLagMicros)
         .setReportedTimeMicros(reportedLagMicros == 0 ? 0 : times.nowMicros() + reportedLagMicros)
-        .setVoteStartMicros(voteStartMicros - maxMonotonicLeadMicros)
+        .setVoteStartMicros(Math.min(voteStartMicros, lastResponseMicros) - maxMonotonicLeadMicros)
         .setClusterTimeMicros(times.nowMicros())
         .setUptimeMicros(getUptimeMicros())
         .setErasureTimeMicros(times.erasureMicros())
@@ -382,9 +418,6 @@ public final class ClusterClock {
     term.schedule(EARLY_VOTE_INTERVAL, () -> voteEarly(EARLY_VOTE_COUNT));
     term.runPeriodically(term.getSetting(MasterSettings.HEARTBEAT_INTERVAL), this::runVote);
     term.runPeriodically(AGE_CHECK_INTERVAL, this::confirmAgedSteps);
-    term.runPeriodically(
-        AGE_CHECK_INTERVAL,
-        () -> lagToleranceMicros = StepTolerance.computeLagMicros(store.getState()));
     term.schedule(
         MAJORITY_TIMEOUT,
         () -> {
@@ -485,7 +518,8 @@ public final class ClusterClock {
   }
 
   /**
-   * Without a majority, the time cannot follow a downtime or a suspend that correct clocks show.
+   * Without a majority, the time cannot follow a downtime, suspend or pause that correct clocks
+   * show.
    */
   private void updateReportedLag() {
     OptionalLong startMicros = voters.findVoteStartMicros();
@@ -493,10 +527,12 @@ public final class ClusterClock {
       voteStartMicros = startMicros.getAsLong();
       jumpDetector.recordVote(voteStartMicros);
       reportedLagMicros =
-          ClusterTimes.isStep(maxLagMicros)
-              ? ClusterTimes.filterForwardStep(
-                  voters.computeRespondingMedianBounds().minOffsetMicros() - offsetMicros)
-              : 0;
+          ClusterTimes.filterForwardStep(
+              Math.max(
+                  ClusterTimes.isStep(maxLagMicros)
+                      ? voters.computeRespondingLeadMicros(offsetMicros)
+                      : 0,
+                  voters.computePauseLagMicros(offsetMicros)));
     }
   }
 

@@ -38,6 +38,16 @@ final class LifetimeExtensionTracker {
         .toList();
   }
 
+  /** As {@link #listExtensions}, for another cluster, which needs to know the final ones. */
+  List<LifetimeExtension> exportExtensions() {
+    return entries.stream()
+        .map(
+            entry ->
+                limitSize(entry).toBuilder().setIsConfirmed(entry.getMaxSizeMicros() == 0).build())
+        .filter(LifetimeExtensionTracker::isEffective)
+        .toList();
+  }
+
   /** Returns whether an entry has the interval of {@code extension}, whatever its size is now. */
   boolean tracksInterval(LifetimeExtension extension) {
     return entries.stream()

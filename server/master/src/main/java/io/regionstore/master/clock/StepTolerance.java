@@ -13,23 +13,7 @@ final class StepTolerance {
   /** A correction returns to the earlier time only to within this. */
   private static final long MIN_TOLERANCE_MICROS = 1_000_000;
 
-  /** A reader that starts at a time skips the later changes whose positions are behind it. */
-  private static final long MAX_CHANGE_LAG_MICROS = 1_000_000;
-
   private StepTolerance() {}
-
-  /** Returns the lowest lag that matters to any table, or {@code Long.MAX_VALUE}. */
-  static long computeLagMicros(MetadataState state) {
-    return state.getTables().stream()
-        .mapToLong(table -> computeTableLagMicros(table.getSchema()))
-        .reduce(Long.MAX_VALUE, Math::min);
-  }
-
-  private static long computeTableLagMicros(TableSchema schema) {
-    return Math.min(
-        AgeLimits.computeToleranceMicros(AgeLimits.findShortestMicros(schema)),
-        schema.getChangeRetentionMicros() == 0 ? Long.MAX_VALUE : MAX_CHANGE_LAG_MICROS);
-  }
 
   /**
    * Returns 1% of the shortest lifetime that the step can shorten. Changes and undo snapshots have

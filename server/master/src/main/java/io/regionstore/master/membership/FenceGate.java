@@ -1,6 +1,5 @@
 package io.regionstore.master.membership;
 
-import io.regionstore.master.clock.ClusterClock;
 import io.regionstore.master.term.MasterTerm;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -9,10 +8,6 @@ import java.util.concurrent.CompletableFuture;
  * Applies a verdict only while a region server responds to this master. Otherwise the fault may be
  * this master's own, and the fence would stop regions that have no other owner to go to. The server
  * then keeps its incarnation, and counts as unreachable until it responds.
- *
- * <p>A paused machine's clocks omit the pause, so such a server would resume with a time that is
- * behind by its silence. The verdict therefore applies once that matters to an age limit or a
- * change stream.
  */
 final class FenceGate {
   /** When a partition heals, the other servers get this long to follow the first that responds. */
@@ -22,8 +17,6 @@ final class FenceGate {
   private final ServerRegistry registry;
   private final FailureDetector detector;
   private final ServerDiscovery discovery;
-  private final ClusterClock clock;
-  private final long startNanos;
   private long lastIsolationNanos;
   private int waitingChangeCount;
 
@@ -31,10 +24,7 @@ final class FenceGate {
       MasterTerm term,
       ServerRegistry registry,
       FailureDetector detector,
-      ServerDiscovery discovery,
-      ClusterClock clock) {
-    this.clock = clock;
-    startNanos = term.getNowNanos();
+      ServerDiscovery discovery) {
     this.term = term;
     this.registry = registry;
     this.detector = detector;
@@ -52,18 +42,12 @@ final class FenceGate {
     if (!detector.hasResponsivePeer()) {
       lastIsolationNanos = term.getNowNanos();
     }
-    if (((waitingChangeCount > 0 || mayHaveStaleTime(server))
-            && discovery.isStopped(server.getProcessAddress()))
+    if ((waitingChangeCount > 0 && discovery.isStopped(server.getProcessAddress()))
         || term.getNowNanos() - lastIsolationNanos >= RECONNECTION_TIME.toNanos()) {
       registry.declareDead(server, verdict.reason());
     } else {
       registry.markUnreachable(server, verdict.reason());
     }
-  }
-
-  private boolean mayHaveStaleTime(ServerSession server) {
-    long lastResponseNanos = registry.getProcess(server).getLastResponseNanos().orElse(startNanos);
-    return (term.getNowNanos() - lastResponseNanos) / 1_000 > clock.getLagToleranceMicros();
   }
 
   /**

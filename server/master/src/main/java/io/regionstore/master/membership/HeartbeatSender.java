@@ -205,7 +205,11 @@ final class HeartbeatSender {
     }
     // A server that has a map serves requests, so the first map goes with the cluster time.
     if (process.isJoined() && clock.isAvailable()) {
-      clock.attachTimes(request, process.getMaxMonotonicLeadMicros(), process.getLeadFallMicros());
+      clock.attachTimes(
+          request,
+          process.getMaxMonotonicLeadMicros(),
+          process.getLeadFallMicros(),
+          process.getLastResponseNanos().orElseThrow() / 1_000);
       parts.propagator.attachUpdate(process, request);
     }
     return request.build();

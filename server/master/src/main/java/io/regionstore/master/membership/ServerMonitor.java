@@ -108,7 +108,7 @@ public final class ServerMonitor {
             new MasterObservations(term, store, probes.getFileService()),
             term.getSetting(MasterSettings.FAILURE_TIMEOUT));
     var discovery = new ServerDiscovery(term.getContext());
-    fenceGate = new FenceGate(term, registry, detector, discovery, clock);
+    fenceGate = new FenceGate(term, registry, detector, discovery);
     connectivity = new LeaderConnectivity(term, registry, detector, policy, discovery);
     replayPeriod = new ReplayPeriod(term::getNowNanos);
   }

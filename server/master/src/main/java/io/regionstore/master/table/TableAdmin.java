@@ -18,6 +18,7 @@ import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.CreateTableRequest;
 import io.regionstore.protocol.DropTableRequest;
 import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.LifetimeExtension;
 import io.regionstore.protocol.PendingSchemaChange;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.StreamHistories;
@@ -239,6 +240,32 @@ public final class TableAdmin {
                           }
                         }))
             .toList());
+  }
+
+  /** Applies {@link ClusterClock#confirmExtensions} to each table that follows no source. */
+  public CompletableFuture<Void> confirmLifetimeExtensions() {
+    return Futures.awaitAll(
+        List.copyOf(state.getTables()).stream()
+            .map(TableRecord::getSchema)
+            .filter(
+                found ->
+                    !computeConfirmedExtensions(found).equals(found.getLifetimeExtensionsList()))
+            .map(
+                found ->
+                    updateSchema(
+                        found.getName(),
+                        schema -> {
+                          List<LifetimeExtension> extensions =
+                              computeConfirmedExtensions(schema.build());
+                          schema.clearLifetimeExtensions().addAllLifetimeExtensions(extensions);
+                        }))
+            .toList());
+  }
+
+  private List<LifetimeExtension> computeConfirmedExtensions(TableSchema schema) {
+    return schema.hasReplicaSource()
+        ? schema.getLifetimeExtensionsList()
+        : clock.confirmExtensions(schema.getLifetimeExtensionsList());
   }
 
   private boolean hasStreamStartInFuture(TableSchema schema) {

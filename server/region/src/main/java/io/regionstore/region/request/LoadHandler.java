@@ -139,7 +139,12 @@ public final class LoadHandler {
     runningCount++;
     return Futures.computeInBackground(
             host.environment(), () -> LoadFileContent.parse(request.getFile().toByteArray()))
-        .thenCompose(file -> routeFile(request, file))
+        .thenCompose(
+            file ->
+                ClockCheck.runWrite(
+                    host,
+                    rejection -> createResponse().setRejection(rejection).build(),
+                    () -> routeFile(request, file)))
         .whenComplete(
             (_, _) -> {
               runningCount--;

@@ -99,7 +99,10 @@ public final class RangeDeleteHandler {
     // The probe keeps the range unlocked unless the master responds.
     return commitQueue
         .probe()
-        .thenCompose(_ -> runLocked(region, request, schemaCheck))
+        .thenCompose(
+            _ ->
+                ClockCheck.runWrite(
+                    host, this::createRejection, () -> runLocked(region, request, schemaCheck)))
         .whenComplete((_, _) -> runningCount--);
   }
 

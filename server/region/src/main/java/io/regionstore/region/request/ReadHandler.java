@@ -255,7 +255,7 @@ public final class ReadHandler {
   CompletableFuture<Void> extendBarrier(CompletableFuture<Void> arrivalBarrier, long tableId) {
     TableSchema schema = host.cluster().findSchema(tableId);
     return schema != null && Retention.hasAgeLimit(schema)
-        ? host.log().awaitReadBarrier()
+        ? CompletableFuture.allOf(arrivalBarrier, ClockCheck.verifyRead(host))
         : arrivalBarrier;
   }
 
@@ -273,6 +273,10 @@ public final class ReadHandler {
         _ ->
             held.sendResponse(
                 _ -> {
+                  if (host.isRunning()) {
+                    return createRejection.apply(
+                        Rejections.createOverloaded("the time has jumped ahead during the read"));
+                  }
                   throw new StoreException(
                       ErrorCode.UNAVAILABLE, "the server was fenced during the read");
                 }));

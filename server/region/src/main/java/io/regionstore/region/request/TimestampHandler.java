@@ -6,6 +6,7 @@ import io.regionstore.region.core.HostContext;
 import io.regionstore.region.core.Rejections;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.row.Bytes;
+import java.util.concurrent.CompletableFuture;
 
 /** Serves a write without rows, which asks for the timestamp that a put would get. */
 public final class TimestampHandler {
@@ -17,8 +18,15 @@ public final class TimestampHandler {
     this.router = router;
   }
 
-  public WriteResponse assignTimestamp(WriteRequest request) {
+  public CompletableFuture<WriteResponse> assignTimestamp(WriteRequest request) {
     request.releaseEntries();
+    return ClockCheck.runWrite(
+        host,
+        rejection -> WriteResponse.newBuilder().addRejections(rejection).build(),
+        () -> CompletableFuture.completedFuture(createResponse(request)));
+  }
+
+  private WriteResponse createResponse(WriteRequest request) {
     RequestRouter.Routes routes = router.getRoutes(request.tableId(), request.schemaVersion());
     WriteResponse.Builder response = WriteResponse.newBuilder();
     if (routes.findServingRegion(Bytes.EMPTY, /* isReverse= */ false) == null) {

@@ -14,6 +14,7 @@ import io.regionstore.protocol.TableSchema;
 import io.regionstore.protocol.UpdateRequest;
 import io.regionstore.protocol.UpdateResponse;
 import io.regionstore.region.core.HostContext;
+import io.regionstore.region.core.OverloadCause;
 import io.regionstore.region.core.Region;
 import io.regionstore.region.core.Rejections;
 import io.regionstore.region.core.RequestTrace;
@@ -40,6 +41,9 @@ public final class UpdateHandler {
   /** Bounds the results that wait for the log. Those of duplicates add nothing to its backlog. */
   private static final long MAX_HELD_BYTES = 16 << 20;
 
+  /** Bounds the requests in progress, which wait for {@link ClockCheck} outside the scheduler. */
+  private static final long MAX_PENDING_BYTES = 128 << 20;
+
   private final HostContext host;
   private final long maxHeldBytes;
   private final RequestRouter router;
@@ -48,6 +52,7 @@ public final class UpdateHandler {
   private final RowApplier applier;
   private final RequestPresorter presorter;
   private long heldBytes;
+  private long pendingBytes;
 
   public UpdateHandler(
       HostContext host,
@@ -66,6 +71,10 @@ public final class UpdateHandler {
   }
 
   public CompletableFuture<UpdateResponse> update(UpdateRequest request) {
+    if (pendingBytes > MAX_PENDING_BYTES) {
+      return completedFuture(
+          createRejection(Rejections.createOverloaded(OverloadCause.PENDING_WRITES)));
+    }
     return admission.runWithinPayloadBudget(
         request.getSerializedSize(), this::createRejection, () -> startUpdate(request));
   }
@@ -78,7 +87,15 @@ public final class UpdateHandler {
     RequestTrace trace =
         host.statistics()
             .startTrace(SlowRequest.Kind.UPDATE, request.getTableId(), request.getKey());
-    return presorter.sortUpdate(request).thenCompose(sorted -> scheduleUpdate(sorted, trace));
+    int sizeBytes = request.getSerializedSize();
+    CompletableFuture<UpdateResponse> response =
+        ClockCheck.runWrite(
+            host,
+            this::createRejection,
+            () ->
+                presorter.sortUpdate(request).thenCompose(sorted -> scheduleUpdate(sorted, trace)));
+    pendingBytes += sizeBytes;
+    return response.whenComplete((_, _) -> pendingBytes -= sizeBytes);
   }
 
   private CompletableFuture<UpdateResponse> scheduleUpdate(

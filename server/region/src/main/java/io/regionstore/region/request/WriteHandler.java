@@ -104,9 +104,15 @@ public final class WriteHandler {
     int smallLength = length > WriteAdmission.MAX_SMALL_PAYLOAD_BYTES ? 0 : length;
     heldSmallBytes += smallLength;
     heldBytes += length;
-    return (needsSort
-            ? presorter.sortWrite(request).thenCompose(sorted -> scheduleWrite(sorted, trace))
-            : stageAndScheduleWrite(request, trace))
+    return ClockCheck.runWrite(
+            host,
+            this::createRejection,
+            () ->
+                needsSort
+                    ? presorter
+                        .sortWrite(request)
+                        .thenCompose(sorted -> scheduleWrite(sorted, trace))
+                    : stageAndScheduleWrite(request, trace))
         .whenComplete(
             (_, _) -> {
               heldBytes -= length;

@@ -36,11 +36,32 @@ class ClockCorrectionTest extends ClockScenario {
 
     stepClocks(Duration.ZERO);
 
-    assertThat(
-            script.readMetadataRows().stream()
-                .map(row -> row.getTable().getSchema().getChangeStreamStartMicros())
-                .reduce(0L, Math::max))
-        .isBetween(minStartMicros, getWallClockMicros());
+    assertThat(findStreamStartMicros()).isBetween(minStartMicros, getWallClockMicros());
+  }
+
+  /**
+   * The cluster observes the same as for a stream that fast clocks have dated, and a later pause.
+   */
+  @Test
+  @Tag("expected-failure")
+  void confirmationOfSlowClocksLowersStartOfStreamPermanently() {
+    long earlierMicros = getWallClockMicros() - Duration.ofDays(1).toNanos() / 1_000;
+    script.await(
+        script.admin.alterTable(
+            TABLE, List.of(new TableChange.SetChangeRetention(Duration.ofDays(7)))));
+    stepClocks(Duration.ofDays(-3));
+    confirmClock();
+
+    stepClocks(Duration.ZERO);
+    confirmClock();
+
+    assertThat(findStreamStartMicros()).isLessThan(earlierMicros);
+  }
+
+  private long findStreamStartMicros() {
+    return script.readMetadataRows().stream()
+        .map(row -> row.getTable().getSchema().getChangeStreamStartMicros())
+        .reduce(0L, Math::max);
   }
 
   @Test

@@ -261,6 +261,79 @@ class LifetimeExtensionTest extends ClockScenario {
   }
 
   @Test
+  void restoreUnderSlowClocksKeepsConfirmedExtension(@TempDir Path directory) {
+    setRetention(Retention.keepFor(MAX_AGE));
+    startError(ClockError.BOOT_BEHIND);
+    script.put("row", "value");
+    stepClocks(TRUE_OFFSET);
+    confirmClock();
+
+    ScriptedCluster target = restoreInAnotherCluster(directory, TRUE_OFFSET.minusHours(1));
+
+    target.await(target.admin.compactTable("restored"));
+    stepAndConfirmClocks(target, TRUE_OFFSET);
+    assertThat(target.scanValues("restored")).containsExactly("value");
+  }
+
+  @Test
+  void refusesRestoreOfUnreachedExtensionUntilTimeIsConfirmed(@TempDir Path directory) {
+    setRetention(Retention.keepFor(MAX_AGE));
+    startError(ClockError.BOOT_BEHIND);
+    script.put("row", "value");
+    stepClocks(TRUE_OFFSET);
+    script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
+    ScriptedCluster target = createTarget(TRUE_OFFSET.minusHours(1));
+    target.cluster.getNodes().forEach(Node::losePower);
+    target.cluster.getNodes().forEach(Node::start);
+    target.simulation.runFor(Duration.ofSeconds(10));
+
+    target.assertRejected(
+        target.admin.restoreBackup(directory, "restored", BackupOptions.DEFAULT),
+        "regionstore clock confirm");
+
+    stepAndConfirmClocks(target, TRUE_OFFSET);
+    target.await(target.admin.restoreBackup(directory, "restored", BackupOptions.DEFAULT));
+    assertThat(target.scanValues("restored")).containsExactly("value");
+  }
+
+  @Test
+  void confirmationDropsExtensionThatWasRestoredDuringSharedJump(@TempDir Path directory) {
+    backUpDuringWrongJump(directory);
+    ScriptedCluster target = createTarget(Duration.ZERO);
+    stepClocks(target, CLOCK_ERROR);
+    target.await(target.admin.restoreBackup(directory, "restored", BackupOptions.DEFAULT));
+
+    stepAndConfirmClocks(target, Duration.ZERO);
+    target.simulation.runFor(MAX_AGE);
+
+    assertThat(target.scanValues("restored")).isEmpty();
+  }
+
+  /** The backup equals one that follows the correction of clocks that were behind. */
+  @Test
+  @Tag("expected-failure")
+  void putExpiresLateIfRestoreFollowsTimeOfWrongJump(@TempDir Path directory) {
+    backUpDuringWrongJump(directory);
+    ScriptedCluster target = createTarget(CLOCK_ERROR);
+
+    target.await(target.admin.restoreBackup(directory, "restored", BackupOptions.DEFAULT));
+
+    assertThat(target.scanValues("restored")).containsExactly("expired");
+  }
+
+  @Test
+  void incrementOverwritesNoRestoredCounterThatUnconfirmedJumpHides(@TempDir Path directory) {
+    ScriptedCluster target = createTarget(Duration.ofDays(-3));
+    stepClocks(target, CLOCK_ERROR);
+    restartCluster(Duration.ZERO);
+    script.await(incrementCounter("row"));
+    script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
+    target.await(target.admin.restoreBackup(directory, "restored", BackupOptions.DEFAULT));
+
+    assertRefused(target.createClient().getAsyncTable("restored").increment("row", FAMILY, "q", 1));
+  }
+
+  @Test
   void correctionOfWrongJumpAppliesToTableRestoredDuringIt(@TempDir Path directory) {
     setRetention(Retention.keepFor(MAX_AGE));
     restartCluster(Duration.ZERO);
@@ -346,13 +419,34 @@ class LifetimeExtensionTest extends ClockScenario {
 
   private ScriptedCluster restoreInAnotherCluster(Path directory, Duration clockOffset) {
     script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
-    var target =
-        new ScriptedCluster(new SimulatedCluster(script.simulation, "remote-", Map.of(), 3));
-    target.cluster.getNodes().forEach(node -> node.setClockOffset(clockOffset));
-    target.simulation.runFor(Duration.ofSeconds(5));
-    target.await(target.admin.confirmClock());
+    ScriptedCluster target = createTarget(clockOffset);
     target.await(target.admin.restoreBackup(directory, "restored", BackupOptions.DEFAULT));
     return target;
+  }
+
+  private void backUpDuringWrongJump(Path directory) {
+    setRetention(Retention.keepFor(MAX_AGE));
+    restartCluster(Duration.ZERO);
+    script.put("row", "expired");
+    stepClocks(CLOCK_ERROR);
+    script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
+  }
+
+  private ScriptedCluster createTarget(Duration clockOffset) {
+    var target =
+        new ScriptedCluster(new SimulatedCluster(script.simulation, "remote-", Map.of(), 3));
+    stepAndConfirmClocks(target, clockOffset);
+    return target;
+  }
+
+  private static void stepAndConfirmClocks(ScriptedCluster target, Duration clockOffset) {
+    stepClocks(target, clockOffset);
+    target.await(target.admin.confirmClock());
+  }
+
+  private static void stepClocks(ScriptedCluster target, Duration clockOffset) {
+    target.cluster.getNodes().forEach(node -> node.setClockOffset(clockOffset));
+    target.simulation.runFor(Duration.ofSeconds(5));
   }
 
   /** Afterwards, the correct clock offset is {@link #TRUE_OFFSET}. */

@@ -5,6 +5,7 @@ import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.client.Retention;
+import io.regionstore.client.Scan;
 import io.regionstore.client.TableChange;
 import io.regionstore.coordination.WallClockService;
 import io.regionstore.faulttest.simulation.Node;
@@ -18,11 +19,19 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The monotonic clocks of some hosts omit a pause or a suspend, which others measure. */
 class PausedHostTest extends ClockScenario {
   private static final Duration PAUSE = Duration.ofSeconds(60);
+
+  /** What happens to the other processes while all region servers pause. */
+  enum Pause {
+    WITHOUT_MASTER,
+    WITH_MASTERS,
+    WITH_MASTERS_AND_FILE_SERVER
+  }
 
   @Test
   void pausedRegionServersBackdateNoPut() {
@@ -52,15 +61,14 @@ class PausedHostTest extends ClockScenario {
   }
 
   @Test
-  @Tag("expected-failure")
-  void timestampIsBehindAfterPauseWithoutChangeStream() {
+  void pausedRegionServersBackdateNoTimestampWithinToleranceOfAgeLimit() {
     long resumeMicros = getWallClockMicros() + PAUSE.toNanos() / 1_000;
 
     putAfterPauseOfRegionServers();
 
     assertThat(script.await(script.table.get("row")).orElseThrow().getCells())
         .singleElement()
-        .matches(cell -> cell.timestampMicros() < resumeMicros - 30_000_000);
+        .matches(cell -> cell.timestampMicros() >= resumeMicros);
   }
 
   private void putAfterPauseOfRegionServers() {
@@ -81,19 +89,104 @@ class PausedHostTest extends ClockScenario {
     script.await(put);
   }
 
-  /** No clock of these servers counts the pause, and nobody fences them. */
+  @ParameterizedTest
+  @EnumSource
+  void putKeepsItsLifetimeAfterPause(Pause pause) {
+    startPause(pause);
+
+    CompletableFuture<Void> put = script.table.put("row", FAMILY, "q", "value");
+    endPause();
+
+    script.await(put);
+    assertThat(script.get("row")).contains("value");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void requestsUseNoExpiredCellAfterPause(Pause pause) {
+    startPause(pause);
+
+    var get = script.table.get("counter");
+    var count = script.table.countRows(Scan.forPrefix("counter"));
+    CompletableFuture<Long> increment = incrementCounter("other");
+    endPause();
+
+    assertThat(script.await(get)).isEmpty();
+    assertThat(script.await(count)).isZero();
+    assertThat(script.await(increment)).isEqualTo(1);
+  }
+
+  /** The log's quorum observes the same as without a pause. */
   @Test
   @Tag("expected-failure")
-  void putExpiresEarlyAfterPauseWithoutMaster() {
+  void putExpiresEarlyAfterPauseTogetherWithLogReplicas() {
     setRetention(SHORT_AGE_LIMIT);
     script.put("other", "value");
-    script.cluster.getNodes(Role.MASTER).forEach(node -> node.getProcess().kill());
-    pauseMachines(script.cluster.getNodes(Role.REGION_SERVER));
+    killMasters();
+    var pausedNodes = new ArrayList<>(script.cluster.getNodes(Role.REGION_SERVER));
+    pausedNodes.addAll(script.cluster.getNodes(Role.FILE_SERVER));
+    pauseMachines(pausedNodes);
 
     script.put("row", "value");
     startCluster(Duration.ZERO);
 
     assertThat(script.get("row")).isEmpty();
+  }
+
+  @Test
+  void tableWithoutAgeLimitTakesPutsAfterPauseWithoutMaster() {
+    setRetention(Retention.KEEP_ALL);
+    script.put("other", "value");
+    killMasters();
+    pauseMachines(script.cluster.getNodes(Role.REGION_SERVER));
+
+    script.put("row", "value");
+
+    assertThat(script.get("row")).contains("value");
+  }
+
+  @Test
+  void wrongClockOfFileServerStopsNoPutAfterOneVote() {
+    setRetention(SHORT_AGE_LIMIT);
+    for (Node server : script.cluster.getNodes(Role.FILE_SERVER)) {
+      setClockOffsets(Duration.ZERO);
+      server.setClockOffset(CLOCK_ERROR);
+      assertThat(assignTimestamp(script.table)).isLessThan(getWallClockMicros() + 1_000_000);
+    }
+    script.simulation.runFor(Duration.ofSeconds(3));
+    killMasters();
+    script.simulation.runFor(Duration.ofSeconds(3));
+
+    script.put("row", "without a master");
+
+    assertThat(script.get("row")).contains("without a master");
+  }
+
+  /** The rows {@code counter} and {@code other} expire in the pause. */
+  private void startPause(Pause pause) {
+    setRetention(SHORT_AGE_LIMIT);
+    var pausedNodes = new ArrayList<>(script.cluster.getNodes(Role.REGION_SERVER));
+    script.await(incrementCounter("counter"));
+    script.await(incrementCounter("other"));
+    if (pause == Pause.WITHOUT_MASTER) {
+      killMasters();
+    } else {
+      pausedNodes.addAll(script.cluster.getNodes(Role.MASTER));
+    }
+    if (pause == Pause.WITH_MASTERS_AND_FILE_SERVER) {
+      pausedNodes.add(script.cluster.getNodes(Role.FILE_SERVER).getFirst());
+    }
+    pauseMachines(pausedNodes);
+  }
+
+  private void endPause() {
+    script.simulation.runFor(Duration.ofSeconds(12));
+    startCluster(Duration.ZERO);
+    confirmClock();
+  }
+
+  private void killMasters() {
+    script.cluster.getNodes(Role.MASTER).forEach(node -> node.getProcess().kill());
   }
 
   @ParameterizedTest
@@ -142,13 +235,30 @@ class PausedHostTest extends ClockScenario {
     assertThat(script.get("row")).isEmpty();
   }
 
-  /** Only the extension keeps the puts between the resume and the step. */
   @Test
-  @Tag("expected-failure")
-  void putExpiresLateWhenHalfOfHostsPause() {
+  void pauseOfHalfOfHostsChangesNoLifetime() {
     Node master = putAfterUnconfirmedReboot();
     var pausedNodes = new ArrayList<>(addHostsUntilServersAreHalf());
     pausedNodes.add(master);
+
+    pauseMachines(pausedNodes);
+    script.simulation.runFor(Duration.ofSeconds(3));
+    CompletableFuture<Void> put = script.table.put("later", FAMILY, "q", "value");
+    script.simulation.runFor(Duration.ofSeconds(3));
+    stepClocks(Duration.ZERO);
+
+    script.await(put);
+    assertThat(script.scanValues(TABLE)).containsExactly("value");
+  }
+
+  /** Only the extension keeps the puts that precede the master's first vote after the resume. */
+  @Test
+  @Tag("expected-failure")
+  void putExpiresLateWhenMostHostsPause() {
+    Node master = putAfterUnconfirmedReboot();
+    var pausedNodes = new ArrayList<>(addHostsUntilServersAreHalf());
+    pausedNodes.add(master);
+    pausedNodes.addAll(script.cluster.getNodes(Role.FILE_SERVER));
 
     pauseMachines(pausedNodes);
     stepClocks(Duration.ZERO);

@@ -255,9 +255,13 @@ class FullFileServersTest {
             .simulation
             .getNetwork()
             .delayMessages(
-                message ->
-                    script.cluster.getNodes(Node.Role.FILE_SERVER).stream()
-                        .anyMatch(node -> node.getAddress().equals(message.destination())),
+                // A write is applied only after a barrier.
+                NetworkRule.matchRequests(FileMethods.LOG_SEGMENT_WRITER.barrier())
+                    .negate()
+                    .and(
+                        message ->
+                            script.cluster.getNodes(Node.Role.FILE_SERVER).stream()
+                                .anyMatch(node -> node.getAddress().equals(message.destination()))),
                 Duration.ofMillis(200));
     CompletableFuture<?> write = startWaitingAppend();
     script.simulation.runFor(Duration.ofMillis(50));

@@ -160,7 +160,14 @@ class LogFollowerTest {
   void appliesNoRowBeyondSealedLength() {
     startCluster(Map.of());
     writeAndShipRows();
-    script.partitionNode(owner, script.cluster.getNodes(Node.Role.FILE_SERVER));
+    // A write is applied only after a barrier.
+    script
+        .simulation
+        .getNetwork()
+        .dropMessages(
+            NetworkRule.matchRequests(FileMethods.LOG_SEGMENT_WRITER.append())
+                .or(NetworkRule.matchRequests(FileMethods.FORWARD_APPEND))
+                .and(message -> message.source().equals(owner.getAddress())));
     SimulatedProcess client = script.cluster.startClientProcess("crashing-client");
     var _ =
         script

@@ -21,12 +21,14 @@ import io.regionstore.client.TableChange;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
+import io.regionstore.fileservice.FileMethods;
 import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.ColumnSelector;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.GetRequest;
 import io.regionstore.protocol.Limits;
 import io.regionstore.runtime.Futures;
+import io.regionstore.simulation.NetworkRule;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -74,7 +76,12 @@ class CostlyRequestTest {
   void servesAReadBetweenTheSlicesOfABatch() {
     script.put("k", "before");
     owner.getProcess().setTimePerClockRead(Duration.ofMillis(1));
-    owner.getProcess().pause();
+    script
+        .simulation
+        .getNetwork()
+        .delayMessages(
+            NetworkRule.matchRequests(FileMethods.LOG_SEGMENT_WRITER.barrier()),
+            Duration.ofMillis(5));
     var batch =
         script.table.mutateBatch(
             IntStream.range(0, 200)
@@ -82,6 +89,9 @@ class CostlyRequestTest {
                     index ->
                         RowMutation.create(encodeNumber(index)).setCell(FAMILY, QUALIFIER, VALUE))
                 .toList());
+    // The responses to the batch's barrier arrive during the pause, before the read.
+    script.simulation.runFor(Duration.ofMillis(4));
+    owner.getProcess().pause();
     script.simulation.runFor(Duration.ofMillis(10));
     var read =
         script.callServer(

@@ -93,6 +93,52 @@ class ReplicaLifetimeTest extends ReplicationScenario {
     assertThat(target.get("row")).contains("value");
   }
 
+  @Test
+  void confirmationDropsExtensionThatWasPromotedDuringSharedJump() {
+    createReplica();
+    putAfterBootOfSource(TRUE_OFFSET);
+    setClockOffsets(source, Duration.ofDays(200));
+    setClockOffsets(target, Duration.ofDays(200));
+    simulation.runFor(SETTLING_TIME);
+    source.await(promoteTable(targetEndpoint));
+
+    setClockOffsets(target, TRUE_OFFSET);
+    target.await(target.admin.confirmClock());
+    simulation.runFor(MAX_AGE);
+
+    assertThat(target.get("row")).isEmpty();
+  }
+
+  @Test
+  void promotionUnderSlowClocksKeepsConfirmedExtension() {
+    promoteUnderSlowClocks(/* confirmsSource= */ true);
+
+    assertThat(target.get("row")).contains("value");
+  }
+
+  /** The replica observes the same as with correct clocks during a wrong jump of its source. */
+  @Test
+  @Tag("expected-failure")
+  void putExpiresEarlyIfPromotionPrecedesCorrectionOfReplica() {
+    promoteUnderSlowClocks(/* confirmsSource= */ false);
+
+    assertThat(target.get("row")).isEmpty();
+  }
+
+  private void promoteUnderSlowClocks(boolean confirmsSource) {
+    setClockOffsets(target, TRUE_OFFSET.minusHours(1));
+    target.await(target.admin.confirmClock());
+    createReplica();
+    putAfterBootOfSource(Duration.ZERO);
+    setClockOffsets(source, TRUE_OFFSET);
+    if (confirmsSource) {
+      source.await(source.admin.confirmClock());
+    }
+    simulation.runFor(SETTLING_TIME);
+    source.await(promoteTable(targetEndpoint));
+    setClockOffsets(target, TRUE_OFFSET);
+  }
+
   /** The replica receives the same as for a put with an old explicit timestamp. */
   @Test
   @Tag("expected-failure")
