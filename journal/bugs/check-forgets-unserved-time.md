@@ -16,8 +16,17 @@ It now requests reports first if it has such a region.
 
 ## Cost and limits
 
-One map entry per unserved region. An owner that serves the region and then stalls starts the 30 s again. So did a new master, [until a later fix](check-misses-unserved-region-and-open-segment.md).
+One map entry per unserved region. A new master started the 30 s again, [until a later fix](check-misses-unserved-region-and-open-segment.md).
 
 ## Test
 
 `RackPartitionTest.reportsUnservedRegionInCheckWhileItsOwnersRestart`, `reportsUnservedRegionInCheckAfterTimeWithoutLiveOwner` and `reportsNoUnservedRegionInCheckOnceItServes` failed without their fixes.
+
+## A brief service
+
+An owner that served the region and then stalled or died also restarted the 30 s, so `check` stayed ok for a region that was almost never available. A model's review of the journal listed this. It was not run on real processes.
+
+`RegionOutages` now lets an outage continue the previous one, of which at most 30 s count, less three times the service between them. So the time grows while a region is unserved for over three quarters of the time, and 10 s of service clear it. Stalls of one owner's log count too.
+It keeps an entry per region for a minute after an outage. A fixed period of service was rejected, because a fault every few seconds would then add up to an alarm.
+
+The tests are `ClusterCheckTest#addsOutagesUnlessRegionServesLongBetweenThem` and `#addsStallsOfOneOwnersLog`.

@@ -24,6 +24,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -55,8 +56,7 @@ public final class Reconciler {
   /** For each server, the regions that it owned and did not serve at its last report. */
   private final Map<Long, AgeTracker> unservedAgesByServerId = new HashMap<>();
 
-  /** Since when each region's owners have reported it unserved. It outlasts a change of owner. */
-  private final Map<Long, Long> unservedSinceNanosByRegionId = new HashMap<>();
+  private final RegionOutages outages = new RegionOutages();
 
   /** For each server, its last failure to open regions, until it serves all that it owns. */
   private final Map<Long, String> openFailuresByServerId = new HashMap<>();
@@ -153,22 +153,27 @@ public final class Reconciler {
     return batch;
   }
 
-  /** Returns how long the present and earlier owners of {@code record} have not served it. */
-  Duration getUnservedDuration(RegionRecord record) {
+  /**
+   * Returns how long the present and earlier owners of {@code record} have not served it. Its owner
+   * has been dead or stalled for {@code ownerOutage}, if that is present.
+   */
+  Duration getUnservedDuration(RegionRecord record, Optional<Duration> ownerOutage) {
+    if (ownerOutage.isEmpty() && !outages.getUnservedRegionIds().contains(record.getRegionId())) {
+      return Duration.ZERO;
+    }
     long nowNanos = term.getNowNanos();
-    return Duration.ofNanos(
-        nowNanos - unservedSinceNanosByRegionId.getOrDefault(record.getRegionId(), nowNanos));
+    long sinceNanos = nowNanos - ownerOutage.orElse(Duration.ZERO).toNanos();
+    return Duration.ofNanos(nowNanos - outages.computeStartNanos(record.getRegionId(), sinceNanos));
   }
 
-  /**
-   * Counts {@code duration} toward {@link #getUnservedDuration} until an owner serves the region.
-   */
-  void recordUnservedDuration(RegionRecord record, Duration duration) {
-    unservedSinceNanosByRegionId.put(record.getRegionId(), term.getNowNanos() - duration.toNanos());
+  /** Counts {@code ownerOutage} toward {@link #getUnservedDuration} until the region serves. */
+  void recordOutage(RegionRecord record, Optional<Duration> ownerOutage) {
+    outages.beginOutage(
+        record.getRegionId(), term.getNowNanos() - ownerOutage.orElse(Duration.ZERO).toNanos());
   }
 
   Set<Long> listOwnersOfUnservedRegions() {
-    return unservedSinceNanosByRegionId.keySet().stream()
+    return outages.getUnservedRegionIds().stream()
         .flatMap(regionId -> Stream.ofNullable(state.findRegion(regionId)))
         .map(RegionRecord::getOwnerId)
         .collect(Collectors.toSet());
@@ -200,7 +205,7 @@ public final class Reconciler {
     var createdRecords = new ArrayList<RegionRecord>();
     for (RowChange change : changes) {
       if (change.oldRow().hasRegion() && change.newRow().getRegion().getOwnerId() == 0) {
-        unservedSinceNanosByRegionId.remove(change.oldRow().getRegion().getRegionId());
+        outages.removeRegion(change.oldRow().getRegion().getRegionId());
       }
       if (change.oldRow().hasServer()) {
         unservedAgesByServerId.remove(change.oldRow().getServer().getServerId());
@@ -233,15 +238,19 @@ public final class Reconciler {
       monitor.getReplayPeriod().recordRunningReplay();
     }
     long nowNanos = term.getNowNanos();
+    outages.removeExpiredOutages(nowNanos);
     // A region that opens on a server with a stalled log still takes no write.
-    if (!unservedSinceNanosByRegionId.isEmpty() && !monitor.isStalled(server)) {
+    if (monitor.isStalled(server)) {
+      long sinceNanos = nowNanos - server.getLogStall().toNanos();
+      state
+          .getOwnedRegionIds(server.getId())
+          .forEach(id -> outages.recordStall(id, sinceNanos, nowNanos));
+    } else if (!outages.getUnservedRegionIds().isEmpty()) {
       state.getOwnedRegionIds(server.getId()).stream()
-          .filter(unservedSinceNanosByRegionId::containsKey)
           .filter(server.load::isServing)
-          .forEach(unservedSinceNanosByRegionId::remove);
+          .forEach(regionId -> outages.endOutage(regionId, nowNanos));
     }
-    unservedRecords.forEach(
-        it -> unservedSinceNanosByRegionId.putIfAbsent(it.getRegionId(), nowNanos));
+    unservedRecords.forEach(record -> outages.beginOutage(record.getRegionId(), nowNanos));
     AgeTracker ages =
         unservedAgesByServerId.computeIfAbsent(server.getId(), id -> new AgeTracker());
     ages.setPresentIds(unservedRecords.stream().map(RegionRecord::getRegionId).toList(), nowNanos);

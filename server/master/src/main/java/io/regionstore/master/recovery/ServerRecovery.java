@@ -21,7 +21,6 @@ import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +29,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +55,9 @@ public final class ServerRecovery {
 
   /** How long the opening of one batch may delay the next takeover from the same server. */
   private static final Duration BATCH_OPEN_TIMEOUT = Duration.ofSeconds(5);
+
+  /** A log that progresses also has appends that have waited briefly. */
+  private static final Duration MIN_COUNTED_STALL = Duration.ofMillis(500);
 
   /** A fence in progress. */
   private record Fence(long startNanos, @Nullable String lastFailure) {}
@@ -101,7 +104,7 @@ public final class ServerRecovery {
         serverId ->
             state
                 .getOwnedRegions(serverId)
-                .forEach(it -> reconciler.recordUnservedDuration(it, getUnservedDuration(it))));
+                .forEach(it -> reconciler.recordOutage(it, findOwnerOutage(serverId))));
     monitor.addSilenceListener(
         serverId ->
             term.runInBackground(followers.prepareTakeover(serverId), "preparing a takeover"));
@@ -124,13 +127,17 @@ public final class ServerRecovery {
   public List<RegionRecord> listUnservedRegions(Duration minDuration) {
     Set<Long> suspectIds = reconciler.listOwnersOfUnservedRegions();
     return state.getOwnerIds().stream()
-        .filter(
-            id ->
-                suspectIds.contains(id)
-                    || startNanosByServerId.containsKey(id)
-                    || monitor.getLogStallDuration(id).compareTo(minDuration) > 0)
-        .flatMap(ownerId -> state.getOwnedRegions(ownerId).stream())
-        .filter(record -> getUnservedDuration(record).compareTo(minDuration) > 0)
+        .flatMap(
+            ownerId -> {
+              Optional<Duration> outage = findOwnerOutage(ownerId);
+              return outage.isEmpty() && !suspectIds.contains(ownerId)
+                  ? Stream.empty()
+                  : state.getOwnedRegions(ownerId).stream()
+                      .filter(
+                          it ->
+                              reconciler.getUnservedDuration(it, outage).compareTo(minDuration)
+                                  > 0);
+            })
         .toList();
   }
 
@@ -309,7 +316,7 @@ public final class ServerRecovery {
           follower.isPresent()
               ? follower.get().serverId()
               : newOwnerIds.get(replayedCount++ % newOwnerIds.size());
-      reconciler.recordUnservedDuration(record, getUnservedDuration(record));
+      reconciler.recordOutage(record, findOwnerOutage(serverId));
       records.add(
           RecordTransitions.takeOver(record, reachability.chooseOwnerId(record, newOwnerId)));
     }
@@ -361,13 +368,12 @@ public final class ServerRecovery {
     return Futures.awaitEnd(opening).acceptEither(Futures.sleep(term.getLoop(), timeout), _ -> {});
   }
 
-  private Duration getUnservedDuration(RegionRecord record) {
-    long nowNanos = term.getNowNanos();
-    long startNanos = startNanosByServerId.getOrDefault(record.getOwnerId(), nowNanos);
-    return Collections.max(
-        List.of(
-            Duration.ofNanos(nowNanos - startNanos),
-            reconciler.getUnservedDuration(record),
-            monitor.getLogStallDuration(record.getOwnerId())));
+  /** Returns for how long {@code serverId} has been dead, or its log has been stalled. */
+  private Optional<Duration> findOwnerOutage(long serverId) {
+    Long startNanos = startNanosByServerId.get(serverId);
+    return startNanos != null
+        ? Optional.of(Duration.ofNanos(term.getNowNanos() - startNanos))
+        : Optional.of(monitor.getLogStallDuration(serverId))
+            .filter(stall -> stall.compareTo(MIN_COUNTED_STALL) > 0);
   }
 }

@@ -19,6 +19,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The violations that the cluster's check finds outside the metadata. */
 class ClusterCheckTest {
@@ -45,6 +47,60 @@ class ClusterCheckTest {
             "has had no serving owner for over 30 s; the owner last failed to open regions with:"
                 + " lost the connection to "
                 + script.findOwner("row").getAddress());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "15, 0"})
+  void addsOutagesUnlessRegionServesLongBetweenThem(int servedSeconds, int expectedViolationCount) {
+    NetworkRule firstOutage = beginOutage();
+    script.simulation.runFor(Duration.ofSeconds(25));
+    firstOutage.remove();
+    script.put("row", "value");
+    script.simulation.runFor(Duration.ofSeconds(2 + servedSeconds));
+
+    beginOutage();
+    script.simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(listViolations())
+        .hasSize(expectedViolationCount)
+        .allMatch(it -> it.startsWith("SINGLE_OWNER"));
+  }
+
+  @Test
+  void addsStallsOfOneOwnersLog() {
+    script.put("row", "value");
+    List<Node> fileServers = script.cluster.getNodes(Node.Role.FILE_SERVER);
+    for (int stallIndex = 0; stallIndex < 2; stallIndex++) {
+      script.simulation.getNetwork().healAll();
+      script.put("row", "value");
+      script.simulation.runFor(Duration.ofSeconds(1));
+      script
+          .cluster
+          .getNodes(Node.Role.REGION_SERVER)
+          .forEach(server -> script.partitionNode(server, fileServers));
+      var _ = script.table.put("row", ScriptedCluster.FAMILY, "q", "stalled");
+      script.simulation.runFor(Duration.ofSeconds(22));
+    }
+
+    assertThat(listViolations()).anyMatch(it -> it.startsWith("SINGLE_OWNER"));
+  }
+
+  /** Each new master gives the owners 15 s, and the check outlasts the client's timeout. */
+  @Test
+  void reportsUnservedRegionAfterSeveralFailoversDuringCheck() {
+    beginOutage();
+    script.cluster.getActiveMaster().getProcess().kill();
+    var check = script.admin.checkCluster();
+
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      script.cluster.getNodes(Node.Role.MASTER).stream()
+          .filter(node -> !node.getProcess().isAlive())
+          .forEach(Node::start);
+      script.simulation.runFor(Duration.ofSeconds(12));
+      script.cluster.getActiveMaster().getProcess().kill();
+    }
+
+    assertThat(script.await(check).violations()).isNotEmpty();
   }
 
   @Test
@@ -193,6 +249,17 @@ class ClusterCheckTest {
 
   private List<String> listWarnings() {
     return script.await(script.admin.checkCluster()).warnings();
+  }
+
+  /** Leaves the region unserved until the result is removed. */
+  private NetworkRule beginOutage() {
+    NetworkRule rule =
+        script
+            .simulation
+            .getNetwork()
+            .dropMessages(NetworkRule.matchRequests(ClusterMethods.OPEN_REGIONS));
+    script.crashOwner("row");
+    return rule;
   }
 
   private List<String> listViolations() {
