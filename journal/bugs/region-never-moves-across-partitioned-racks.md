@@ -12,4 +12,4 @@
 
 **Cost.** Up to 4 MiB of rows per batch pass through the master, within its limit on pending requests. It was not measured.
 
-**Test.** `RackPartitionTest#movesFlushedRegionWithoutLinkBetweenRegionServers`, which was an expected failure.
+**Test.** `RackPartitionTest#movesFlushedRegionWithoutLinkBetweenRegionServers`, which was an expected failure. In one run of the tester's script, the region moved and its read succeeded.

@@ -4,7 +4,7 @@ import static io.regionstore.master.membership.FileReachability.isReadable;
 
 import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.fileservice.client.FileServiceClient;
-import io.regionstore.fileservice.client.FileTable;
+import io.regionstore.fileservice.repair.FileHolders;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.master.membership.RegionLoad;
 import io.regionstore.master.membership.ServerMonitor;
@@ -95,7 +95,8 @@ public final class UnreadableRegionMover {
       findingsByRegionId = Map.of();
       return Futures.completedVoid();
     }
-    return term.bind(fileService.getCache().listFiles()).thenAccept(this::examineRegions);
+    return term.bind(FileHolders.collect(term.getContext().environment(), fileService))
+        .thenAccept(this::examineRegions);
   }
 
   private List<ServerSession> listPartitionedServers() {
@@ -103,12 +104,12 @@ public final class UnreadableRegionMover {
     // A server with a stalled log cannot flush for a move, and has a violation of its own.
     return monitor.listJoinedServers().stream()
         .filter(it -> !monitor.isStalled(it))
-        .filter(it -> it.getUnreachableFileServerNames().size() >= FileRecords.REPLICA_COUNT)
+        .filter(it -> it.getUnreachableFileServerNames().size() >= FileRecords.WRITE_QUORUM)
         .filter(it -> !masterNames.containsAll(it.getUnreachableFileServerNames()))
         .toList();
   }
 
-  private void examineRegions(FileTable files) {
+  private void examineRegions(FileHolders files) {
     List<String> masterNames = fileService.getDirectory().listMissedServerNames();
     var findings = new TreeMap<Long, Finding>();
     for (ServerSession owner : listPartitionedServers()) {
@@ -140,7 +141,7 @@ public final class UnreadableRegionMover {
   }
 
   /** A move flushes the region, to any of the file servers that its owner reaches. */
-  private boolean canServe(ServerSession target, RegionRecord region, FileTable files) {
+  private boolean canServe(ServerSession target, RegionRecord region, FileHolders files) {
     ServerSession owner = monitor.findSession(region.getOwnerId());
     if (owner == null || streamUnreadableFiles(region, files, target).findAny().isPresent()) {
       return false;
@@ -157,10 +158,10 @@ public final class UnreadableRegionMover {
   }
 
   private static Stream<Finding> streamUnreadableFiles(
-      RegionRecord region, FileTable files, ServerSession server) {
+      RegionRecord region, FileHolders files, ServerSession server) {
     return FileReferences.listAllFiles(region).stream()
         .map(FileReference::getFileId)
-        .flatMap(id -> Stream.ofNullable(files.findFile(id)).map(file -> new Finding(id, file)))
+        .flatMap(id -> files.findFile(id).stream().map(file -> new Finding(id, file)))
         .filter(finding -> !isReadable(finding.file, server.getUnreachableFileServerNames()));
   }
 }

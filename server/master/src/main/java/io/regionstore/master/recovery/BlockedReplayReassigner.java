@@ -3,7 +3,7 @@ package io.regionstore.master.recovery;
 import static java.util.Objects.requireNonNull;
 
 import io.regionstore.fileservice.client.FileServiceClient;
-import io.regionstore.fileservice.client.FileTable;
+import io.regionstore.fileservice.repair.FileHolders;
 import io.regionstore.fileservice.wire.FileRecord;
 import io.regionstore.log.LogService;
 import io.regionstore.master.membership.FileReachability;
@@ -81,7 +81,7 @@ public final class BlockedReplayReassigner {
     return term.bind(logService.listSegmentIds())
         .thenCompose(
             segmentIds ->
-                term.bind(fileService.getCache().listFiles())
+                term.bind(FileHolders.collect(term.getContext().environment(), fileService))
                     .thenCompose(files -> reassignRegions(earlierIds, segmentIds, files)));
   }
 
@@ -101,7 +101,7 @@ public final class BlockedReplayReassigner {
   }
 
   private CompletableFuture<Void> reassignRegions(
-      Set<Long> regionIds, Map<Long, List<Long>> segmentIdsByLogId, FileTable files) {
+      Set<Long> regionIds, Map<Long, List<Long>> segmentIdsByLogId, FileHolders files) {
     List<ServerSession> servers = monitor.listTakeoverTargets();
     var calls = new ArrayList<CompletableFuture<?>>();
     for (RegionRecord region :
@@ -127,7 +127,7 @@ public final class BlockedReplayReassigner {
 
   /** Prefers the {@code logReaders} that also reach the store files. The others accept writes. */
   private static List<ServerSession> selectTargets(
-      List<ServerSession> logReaders, RegionRecord region, FileTable files) {
+      List<ServerSession> logReaders, RegionRecord region, FileHolders files) {
     List<FileRecord> storeFiles =
         listRecords(
             FileReferences.listAllFiles(region).stream().map(FileReference::getFileId), files);
@@ -154,11 +154,8 @@ public final class BlockedReplayReassigner {
         .thenRun(() -> monitor.requestReport(target.getId()));
   }
 
-  private static List<FileRecord> listRecords(Stream<Long> fileIds, FileTable files) {
-    return fileIds
-        .flatMap(fileId -> Stream.ofNullable(files.findFile(fileId)))
-        .filter(file -> file.getSealedLength() > 0)
-        .toList();
+  private static List<FileRecord> listRecords(Stream<Long> fileIds, FileHolders files) {
+    return fileIds.flatMap(fileId -> files.findFile(fileId).stream()).toList();
   }
 
   private static boolean readsAllFiles(ServerSession server, List<FileRecord> files) {

@@ -41,7 +41,7 @@ final class TakeoverReachability {
   long chooseOwnerId(RegionRecord region, long preferredId) {
     ServerSession preferred = monitor.findSession(preferredId);
     if (preferred == null
-        || preferred.getUnreachableFileServerNames().size() < FileRecords.REPLICA_COUNT) {
+        || preferred.getUnreachableFileServerNames().size() < FileRecords.WRITE_QUORUM) {
       return preferredId;
     }
     List<FileRecord> files = listRequiredFiles(region);

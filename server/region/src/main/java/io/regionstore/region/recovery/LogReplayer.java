@@ -69,11 +69,11 @@ public final class LogReplayer {
    *
    * @param claims completes when each region has this host's redo point or is no longer owned. The
    *     replay runs meanwhile, since the earlier redo points do not depend on it
-   * @param fullDiskListener receives the regions that are recovered while the disks are full, since
-   *     the others may then wait for space
+   * @param earlyListener receives the recovered regions while the disks are full or the replay of
+   *     another log has failed, since the others may then wait for long
    */
   public CompletableFuture<Void> replayLogs(
-      List<Region> regions, CompletableFuture<?> claims, Consumer<List<Region>> fullDiskListener) {
+      List<Region> regions, CompletableFuture<?> claims, Consumer<List<Region>> earlyListener) {
     var regionsByLogIds = new LinkedHashMap<List<Long>, List<Region>>();
     for (Region region : regions.stream().sorted(REGION_ORDER).toList()) {
       host.timestamps().advanceTo(region.getTableId(), region.getRecord().getMaxTimestampMicros());
@@ -81,18 +81,25 @@ public final class LogReplayer {
           .computeIfAbsent(listEarlierLogIds(region), _ -> new ArrayList<>())
           .add(region);
     }
-    return Futures.awaitAll(
-        regionsByLogIds.entrySet().stream()
-            .map(
-                group -> recoverRegions(group.getValue(), group.getKey(), claims, fullDiskListener))
-            .toList());
+    var firstFailure = new CompletableFuture<Void>();
+    var recoveries = new ArrayList<CompletableFuture<Void>>();
+    regionsByLogIds.forEach(
+        (logIds, group) -> {
+          CompletableFuture<Void> recovery =
+              recoverRegions(
+                  group, logIds, claims, earlyListener, () -> firstFailure.complete(null));
+          var _ = recovery.runAfterBoth(firstFailure, () -> earlyListener.accept(group));
+          recoveries.add(recovery);
+        });
+    return Futures.awaitAll(recoveries);
   }
 
   private CompletableFuture<Void> recoverRegions(
       List<Region> regions,
       List<Long> logIds,
       CompletableFuture<?> claims,
-      Consumer<List<Region>> fullDiskListener) {
+      Consumer<List<Region>> fullDiskListener,
+      Runnable failureListener) {
     var hasSpillFailed = new AtomicBoolean();
     LargeEntryReservation largeEntries = budget.createLargeEntryReservation();
     var groups = new PendingGroups(regions, fileService::lacksStoreFileSpace, fullDiskListener);
@@ -107,6 +114,7 @@ public final class LogReplayer {
                   regions.size(),
                   regions.getFirst(),
                   Futures.unwrap(failure).toString());
+          failureListener.run();
           return host.isRunning();
         },
         () ->

@@ -370,6 +370,53 @@ class RackPartitionTest {
     assertThat(script.await(script.admin.checkCluster()).violations()).isEmpty();
   }
 
+  /** The segment has two copies, but its record also lists file servers of the other rack. */
+  @Test
+  void takesOverInRackOfTwoFileServers() {
+    ScriptedCluster script = startSmallRacks();
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    script.put("b", "value");
+    servers.getLast().getProcess().kill();
+
+    servers.getFirst().getProcess().kill();
+    script.simulation.runFor(Duration.ofSeconds(20));
+    servers.getLast().start();
+    script.simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(script.findOwner("a")).isEqualTo(servers.getLast());
+    assertThat(script.scanValues(ScriptedCluster.TABLE)).hasSize(2);
+  }
+
+  @Test
+  void returnsRegionToRackWithBothCopiesOfItsFile() {
+    ScriptedCluster script = startSmallRacks();
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    script.put("b", "value");
+    script.await(script.admin.flushTable(ScriptedCluster.TABLE));
+    script.simulation.runFor(Duration.ofSeconds(30));
+
+    script.moveRegion("a", servers.get(1));
+    script.simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(script.findOwner("a")).isNotEqualTo(servers.get(1));
+    assertThat(script.get("a")).contains("value");
+  }
+
+  /** Each rack has two file servers, and the second has the second region server. */
+  private static ScriptedCluster startSmallRacks() {
+    ScriptedCluster script = startCluster();
+    script.cluster.addNode(Node.Role.FILE_SERVER);
+    script.simulation.runFor(Duration.ofSeconds(20));
+    List<Node> servers = script.cluster.getNodes(Node.Role.REGION_SERVER);
+    List<Node> fileServers = script.cluster.getNodes(Node.Role.FILE_SERVER);
+    var firstRack =
+        List.of(servers.getFirst(), servers.getLast(), fileServers.get(0), fileServers.get(1));
+    fileServers.subList(2, 4).forEach(it -> script.partitionNode(it, firstRack));
+    script.partitionNode(servers.get(1), fileServers.subList(0, 2));
+    script.simulation.runFor(Duration.ofSeconds(30));
+    return script;
+  }
+
   /** The takeover precedes the reports of the partition. */
   @Test
   void reassignsRegionsOfServerThatFailsAtStartOfPartition() {
