@@ -22,7 +22,7 @@ A refusal looked like a follower without a listener, so the first fix accepted i
 
 **Cost.** One more call per probe, not measured. A server that is cut off from a ready coordinator allows no stop of another one.
 
-**Tests.** `PeerPortProbeTest#reportsQuorumPortThatRefusesConnections`, `#reportsQuorumPortThatAnotherProgramHolds` and `StopCheckerTest#refusesStopIfPortProbeTimesOut`. `PeerPortProbeTest#probesOfHealthyMembersDoNotPreventFailover` stops the leader while the listeners are open.
+**Tests.** `PeerPortProbeTest#reportsQuorumPortThatRefusesConnections`, `#reportsQuorumPortThatAnotherProgramHolds` and `StopCheckerTest#refusesStopIfPortProbeTimesOut`. `PeerPortProbeTest#probesOfHealthyMembersDoNotPreventFailover` stops the leader while the listeners are open. In one run each on real processes, the check allowed the fatal stop before the fix, and named both refused ports after it.
 
 ## What remains
 

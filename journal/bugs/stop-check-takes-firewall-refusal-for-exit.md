@@ -8,6 +8,6 @@
 
 **Fix.** It gets one. The registry of nodes now records the start of each process, and that reservation holds only for the recorded one, so a real restart delays no other check. A server of 0.4.0 records no start, so the reservation may not hold until both masters are upgraded.
 
-**Cost.** The check of an exited node needs a quorum of the coordinators, and waits up to 30 s for a peer's reservation. While the masters run different releases, each rewrites the registry once a second, by the code. Nothing was measured.
+**Cost.** The check of an exited node needs a quorum of the coordinators, and waits up to 30 s for a peer's reservation. Masters of different releases rewrote the registry once a second, [until a later fix](masters-of-two-releases-rewrite-node-list.md). Nothing was measured.
 
 **Tests.** `PartitionedViewTest#reservesStopOfRunningNodeThatRefusesConnections` failed without the fix. `StopCheckerTest#refusesStopWhileHeartbeatOfStoppedPeerIsStillListed` covers the restart.

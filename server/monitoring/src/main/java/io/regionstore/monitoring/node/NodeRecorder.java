@@ -9,6 +9,7 @@ import io.regionstore.protocol.NodeRole;
 import io.regionstore.protocol.NodeRoles;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.PeriodicTasks;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -27,16 +28,20 @@ final class NodeRecorder {
   /** Bounds the registry where a scheduler gives each new process without a disk another name. */
   static final int MAX_DOWN_DISKLESS_NODE_COUNT = 1_000;
 
+  private static final Duration RESTORATION_INTERVAL = Duration.ofSeconds(30);
+
   private final ProcessContext context;
   private final NodeRegistry registry;
   private final Master master;
   private final NodeEventDetector eventDetector;
+  private long nextRestorationNanos;
 
   NodeRecorder(
       ProcessContext context, NodeRegistry registry, Master master, ClusterHistory history) {
     this.context = context;
     this.registry = registry;
     this.master = master;
+    nextRestorationNanos = context.environment().getEventLoop().getMonotonicNanos();
     eventDetector =
         new NodeEventDetector(context.environment().getEventLoop(), history, context.name());
   }
@@ -75,12 +80,37 @@ final class NodeRecorder {
             liveness ->
                 applyLiveness(
                     addClockVoters(records), liveness, context.environment().getWallClockMicros()))
+        .thenApply(newRecords -> deferRestorationOfStarts(records, newRecords))
         .thenApply(
             newRecords -> {
               removeVotesOfLostNodes(newRecords);
               eventDetector.observeRecords(newRecords);
               return newRecords;
             });
+  }
+
+  /** A master of 0.4.0 removes the start times each second, and each restoration is a write. */
+  private List<NodeRecord> deferRestorationOfStarts(
+      List<NodeRecord> records, List<NodeRecord> newRecords) {
+    Set<String> namesWithoutStart =
+        collectNames(records.stream().filter(record -> record.getStartNanos() == 0));
+    List<NodeRecord> unrestoredRecords =
+        newRecords.stream()
+            .map(
+                record ->
+                    namesWithoutStart.contains(record.getIdentity().getName())
+                        ? record.toBuilder().clearStartNanos().build()
+                        : record)
+            .toList();
+    if (newRecords.equals(records) || !unrestoredRecords.equals(records)) {
+      return newRecords;
+    }
+    long nowNanos = context.environment().getEventLoop().getMonotonicNanos();
+    if (nowNanos - nextRestorationNanos < 0) {
+      return records;
+    }
+    nextRestorationNanos = nowNanos + RESTORATION_INTERVAL.toNanos();
+    return newRecords;
   }
 
   /**

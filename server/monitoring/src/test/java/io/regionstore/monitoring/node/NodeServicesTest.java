@@ -232,6 +232,32 @@ class NodeServicesTest extends NodeClusterFixture {
         .hasMessageContaining("cannot verify");
   }
 
+  /** The test removes the start times as a master of 0.4.0 does. */
+  @Test
+  void restoresRemovedStartTimesRarely() {
+    var registry =
+        new NodeRegistry(processesByName.get("region-server-1").getContext().coordinationStore());
+    int restorationCount = 0;
+    for (int second = 0; second < 20; second++) {
+      await(
+          registry
+              .updateRecords(
+                  records ->
+                      CompletableFuture.completedFuture(
+                          records.stream()
+                              .map(it -> it.toBuilder().clearStartNanos().build())
+                              .toList()))
+              .exceptionally(_ -> null));
+      runForSeconds(1);
+      restorationCount +=
+          await(registry.readRecords()).stream().anyMatch(it -> it.getStartNanos() != 0) ? 1 : 0;
+    }
+    assertThat(restorationCount).isLessThanOrEqualTo(2);
+
+    runForSeconds(35);
+    assertThat(await(registry.readRecords())).anyMatch(record -> record.getStartNanos() != 0);
+  }
+
   @Test
   void forgetsOldestDownNodesWithoutDiskAboveLimit() {
     List<NodeRecord> records =
