@@ -16,7 +16,7 @@ An independent model tester created about 250 tables with deeply nested retentio
 
 **Cost.** Fewer large schemas are admitted. Each composite rule is hashed at a load, which was not measured.
 
-**Remains.** If 0.4.0 has filled the heap with rules that all differ, one start still needs a larger heap. No fix was attempted.
+**Remains.** If 0.4.0 has filled the heap with rules that all differ, one start still needs a larger heap. No fix was written. Sharing operands saves nothing if each innermost rule differs, so the master and the region servers would have to keep rules encoded, in every reader of a schema.
 `MasterMemoryTest.startsWithinHeapAlthoughDistinctRulesExceedIt` is its expected failure. It shows the master's estimate above `master.max-heap-size`, and no real exhaustion.
 
 **Tests.** `MasterMemoryTest.rejectsSchemasAndTheirSnapshotsByParsedSize` and `RuleInternerTest`.

@@ -24,9 +24,9 @@ A spill ignores the setting. A region that already has over 100 small files merg
 
 The first version of the quicker test used long keys, and passed without the fix: a block holds at least 32 of those. It has rows of 256 families again.
 
-**Remains.** Each spill adds one reference. In a simulation, 4,000 spills of one region with keys of 4 KiB exceeded a commit, and the replay repeated until its server had more memory. The master kept its term.
-That took a `region.memtable-memory` of 1 KiB. With equal memory on all servers, one owner's rows make at most about 32 spills, by calculation. A fix would have to compact files that no record names yet, and was not attempted.
-`LargeCommitTest.opensRegionWhoseOwnSpillsExceedOneCommit` is its expected failure.
+**Thousands of spills.** Each spill adds one reference. In a simulation with a `region.memtable-memory` of 1 KiB, 4,000 spills of one region with keys of 4 KiB exceeded a commit, and the replay repeated until its server had more memory.
+A spill now has at least 1/256 of the bytes of all earlier ones, so their number grows with the logarithm of the rows. That needs no compaction of files that no record names yet, which had seemed the only fix.
+The cost is that a replay can exceed the setting by 1/256 of the crashed owner's rows. With equal memory on all servers the rule never applies, by calculation. `LargeCommitTest.opensRegionWhoseOwnSpillsExceedOneCommit` was the expected failure. It was not run on real processes.
 
 **Tests.** The three cases of `LargeCommitTest`, and `LargeClusterTest.rejectsOversizedRowAndKeepsTerm`, failed without the fix. The spill ended 165 terms in a simulated minute.
 `CompactionPolicyTest.mergesManySmallFilesOfOneJob` failed without the second fix. `LargeCommitTest.acceptsWritesAfterFlushOfMoreBlocksThanFileLimit` was stopped without a verdict there.

@@ -26,6 +26,6 @@ On real processes, with three of four servers cut off for 30 s, a flush timed ou
 
 A first version tripled the timeout instead. When the first server reconnected, the timeout fell back below the time that the others had accumulated, and they were fenced at once.
 
-The cost is up to eight times the load on the connected servers. With fewer of them, the regions stay: they still serve reads, which an overload would end too.
+The cost is up to eight times the load on the connected servers. Fewer of them take the regions only if each gets at most 4,096, and requests that have used at most half of one event loop. Rejected writes are cheap, so that can underestimate the load. Otherwise the regions stay: they still serve reads, which an overload would end too.
 
-In `UnhandledFaultTest`, `reassignsRegionsIfMostServersReachNoCoordinator` was an expected failure, `keepsRegionsIfMostServersReconnectLate` failed with the first version, and `reassignsRegionsIfOneOfNineServersReachesCoordinators` is the expected failure for the remainder.
+In `UnhandledFaultTest`, `reassignsRegionsIfMostServersReachNoCoordinator` was an expected failure, `keepsRegionsIfMostServersReconnectLate` failed with the first version, `reassignsRegionsIfOneOfNineServersReachesCoordinators` was an expected failure until the rule on the reported load, and `reassignsRegionsThatWouldOverloadOnlyConnectedServer` is the expected failure for the remainder.

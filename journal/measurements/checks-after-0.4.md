@@ -34,7 +34,7 @@ These come from reading the code. None was reproduced.
 - Small replay spills took a disk that a coordinator shares to 0 free bytes. No coordinator failed within 60 s.
 - Once, a paused region server refused connections afterwards, with `master.failure-timeout=300s`. Its log was not kept.
 - The probe of the coordinators' ports has not run with TLS, or beside processes of 0.4.0.
-- While one master runs 0.4.0, the two may rewrite the list of nodes once a second each.
+- A cut-off master resigns to a standby of 0.4.0 that may be cut off too, and which then fences all servers, as a master of 0.4.0 does. That standby reports nothing about its links, and keeping the term would strand a cluster whose standby is connected.
 
 ### Clients and the gateway
 
@@ -55,5 +55,6 @@ These come from reading the code. None was reproduced.
 - The next replica of a chain accepts over 256 families: `ReplicaPromotionTest#followsReplicaWhoseUndroppedFamiliesExceedLimit` has 257 in its middle table.
 - Takeovers without followers are no regression. In `fault-test recovery --rate 2000 --trials 8 --scenarios region-server-killed` on 6 CPUs, no region went to a follower in 2 trials of 0.4.0 and in 1 of `e8506b83`. The longest stalls were 391 and 387 ms.
   A follower covers a range only once the rows from before its subscription are flushed. Each trial kills a follower of the next victims, and that rate causes hardly any flush. With `--set region.flush-size=2MiB`, every region went to a follower in all 6 trials of a later build. The earlier stalls of 0.8 s, on a busy machine, did not recur.
-- `node check-stop` need not probe the coordinators' client ports. No server of this release or of 0.4.0 connects to them: `ZooKeeperStore` uses the RPC port, and only the fault test opens a ZooKeeper session.
+- `node check-stop` need not probe the coordinators' client ports. No server of this release or of 0.4.0 connects to them: `ZooKeeperStore` uses the RPC port, and only the fault test opens a ZooKeeper session. In one run on real processes with those ports blocked, the cluster served after the stop of the leader.
 - After any earlier relaxation of an age limit, `promote` is refused during every copy. By the code, a segment does not record why it is being copied, so a promotion would be a guess. `--allow-incomplete` overrides the refusal, and no row is lost.
+- A `check` that takes 59 s across restarts still gives its caller a verdict. Each new master waits up to 15 s for the owners, and the client's timeout counts from its master's last response: `ClusterCheckTest#reportsUnservedRegionAfterSeveralFailoversDuringCheck`. With four failovers 12 s apart, it failed with a timeout that named the lost connection.

@@ -45,6 +45,10 @@ final class HealthPolicy {
   /** A disconnected server still serves reads, which the others must be able to take on. */
   private static final int MAX_LOAD_FACTOR = 8;
 
+  // Beyond that factor, what one process may get: one takeover's regions, and half an event loop.
+  private static final int MAX_ADOPTED_REGION_COUNT = 4096;
+  private static final double MAX_ADOPTED_UTILIZATION = 0.5;
+
   /**
    * The time counts this many times more slowly while most servers are disconnected, because after
    * an outage of the coordinators, the first reconnect well before the last.
@@ -247,11 +251,30 @@ final class HealthPolicy {
               areMostOthersFree(servers)
                   && master.testAppendProgress(servers.getFirst(), failureTimeout.dividedBy(2));
           case DISCONNECTED ->
-              MAX_LOAD_FACTOR * countFreeProcesses(servers) >= Math.max(1, countJoinedProcesses())
-                  && master.isControlPlaneResponsive();
+              canTakeAllRegions(countFreeProcesses(servers)) && master.isControlPlaneResponsive();
           case INVALID_CERTIFICATE -> canServeWithNewConnections();
         };
     return isAccountable ? servers : List.of();
+  }
+
+  /** A small share of the processes suffices if the cluster's reported load fits on them. */
+  private boolean canTakeAllRegions(long processCount) {
+    if (MAX_LOAD_FACTOR * processCount >= Math.max(1, countJoinedProcesses())) {
+      return true;
+    }
+    long regionCount =
+        registry.getSessions().stream().mapToLong(it -> it.load.regionsById().size()).sum();
+    double utilization =
+        registry.getSessions().stream()
+            .mapToDouble(
+                it ->
+                    it.requests.getExecutionNanos()
+                        / 1e6
+                        / Math.max(1, it.requests.getDurationMillis()))
+            .sum();
+    return processCount > 0
+        && regionCount <= MAX_ADOPTED_REGION_COUNT * processCount
+        && utilization <= MAX_ADOPTED_UTILIZATION * processCount;
   }
 
   private Duration computeTimeout(Symptom symptom, Duration reportInterval) {

@@ -19,6 +19,12 @@ public final class ReplayBudget {
 
   private static final int MAX_CONCURRENT_REPLAYS = 4;
 
+  /**
+   * A spill has at least this fraction of all earlier ones. Their number then grows only with the
+   * logarithm of the rows, so their references fit one commit.
+   */
+  private static final int SPILL_GROWTH_DIVISOR = 256;
+
   /** The buffers of all shards of a process. Up to four shards never wait for each other's. */
   static final long PROCESS_BUFFER_BYTES = 4 * MAX_CONCURRENT_REPLAYS * BUFFER_BYTES_PER_REPLAY;
 
@@ -86,7 +92,8 @@ public final class ReplayBudget {
   public boolean isSpillDue(ReplayMemory memory, boolean defersSpill) {
     return engine.getMemtableBytes()
             > (defersSpill ? maxDeferredBytes : maxMemtableBytes - reservedBytes)
-        && memory.getMemtableBytes() * runningCount.get() > reservedBytes;
+        && memory.getMemtableBytes() * runningCount.get() > reservedBytes
+        && memory.getMemtableBytes() >= memory.getSpilledBytes() / SPILL_GROWTH_DIVISOR;
   }
 
   /** Returns whether a replay that has ended must spill its memtables, however small they are. */

@@ -14,6 +14,7 @@ public final class ReplayMemory {
 
   private final AtomicLong pendingBytes = new AtomicLong();
   private final AtomicLong memtableBytes = new AtomicLong();
+  private final AtomicLong spilledBytes = new AtomicLong();
 
   /** Reused, because the first use of new memory can cost more than the copy into it. */
   private final Queue<ByteWriter> freeBatches = new ArrayBlockingQueue<>(MAX_FREE_BATCH_COUNT);
@@ -33,6 +34,15 @@ public final class ReplayMemory {
 
   public void addMemtableBytes(long deltaBytes) {
     memtableBytes.addAndGet(deltaBytes);
+  }
+
+  long getSpilledBytes() {
+    return spilledBytes.get();
+  }
+
+  /** Notes that the present memtables are being written to files. */
+  public void recordSpill() {
+    spilledBytes.addAndGet(getMemtableBytes());
   }
 
   /** Returns an empty batch with a capacity of {@link #BATCH_BYTES}. */

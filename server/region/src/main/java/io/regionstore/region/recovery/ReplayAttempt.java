@@ -222,6 +222,7 @@ final class ReplayAttempt {
           ErrorCode.UNAVAILABLE, "the copy and the log's tail exceed the memtable memory");
     }
     LOGGER.info("Spilling {} bytes of replayed rows to files", memory.getMemtableBytes());
+    memory.recordSpill();
     return spilledFiles
         .writeMemtables(region -> getBuffer(region).getMemtable())
         .thenRun(() -> buffers.forEach(RecoveryBuffer::clearMemtable));

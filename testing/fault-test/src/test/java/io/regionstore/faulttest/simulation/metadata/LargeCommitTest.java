@@ -13,18 +13,15 @@ import io.regionstore.client.TableDefinition;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
 import io.regionstore.faulttest.simulation.SimulatedCluster;
-import io.regionstore.fileservice.FileMethods;
 import io.regionstore.region.core.RegionSettings;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Setting;
-import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.Simulation;
 import io.regionstore.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -103,27 +100,17 @@ class LargeCommitTest {
     assertOneFilePerRowInFirstTerm(REGION_COUNT * ROWS_PER_REGION);
   }
 
-  /** Each row becomes a spill, whose reference has 8 KiB. */
+  /** Each row exceeds the memory, and the reference to a spill has 8 KiB. */
   @Test
-  @Tag("expected-failure")
   void opensRegionWhoseOwnSpillsExceedOneCommit() {
     int rowCount = 4_000;
     createTable(1);
     IntStream.range(0, rowCount).forEach(index -> writeRowToEachRegion(1, index));
-    NetworkRule spills =
-        script
-            .simulation
-            .getNetwork()
-            .delayMessages(
-                NetworkRule.matchRequests(FileMethods.STORE_FILE_WRITER.create()), Duration.ZERO);
 
     restartOwner(RegionSettings.MEMTABLE_MEMORY, "1KiB");
 
-    // Each file has three replicas, so this count shows a second replay.
-    script.simulation.runUntil(() -> spills.getMatchCount() > 3 * (rowCount + 200), TIMEOUT);
-    assertThat(script.listRegions().getFirst().fileCount()).isZero();
-    restartOwner(RegionSettings.MEMTABLE_MEMORY, "64MiB");
-    assertThat(script.await(script.table.countRows(Scan.ALL))).isEqualTo(rowCount);
+    assertThat(script.simulation.await(script.table.countRows(Scan.ALL), TIMEOUT))
+        .isEqualTo(rowCount);
     assertThat(getMasterRecordVersion()).isEqualTo(initialMasterVersion);
   }
 

@@ -1,11 +1,14 @@
 package io.regionstore.faulttest.simulation.network;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.client.TableDefinition;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
 import java.time.Duration;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -40,9 +43,28 @@ class UnhandledFaultTest {
   }
 
   @Test
-  @Tag("expected-failure")
   void reassignsRegionsIfOneOfNineServersReachesCoordinators() {
     script.cluster.resizeRegionServers(9);
+    script.simulation.runFor(Duration.ofSeconds(5));
+    Node connectedServer = disconnectAllServersButOne();
+
+    script.simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(script.findOwner("a")).isEqualTo(connectedServer);
+    script.put("a", "new value");
+    script.await(script.admin.flushTable(ScriptedCluster.TABLE));
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void reassignsRegionsThatWouldOverloadOnlyConnectedServer() {
+    script.cluster.resizeRegionServers(9);
+    script.await(
+        script.admin.createTable(
+            TableDefinition.create("large").withFamily(ScriptedCluster.FAMILY),
+            IntStream.range(0, 4_100)
+                .mapToObj(index -> "%04d".formatted(index).getBytes(UTF_8))
+                .toList()));
     script.simulation.runFor(Duration.ofSeconds(5));
     disconnectAllServersButOne();
 
