@@ -59,6 +59,14 @@ public interface FileService {
   CompletableFuture<byte[]> read(long fileId, long offset, int length);
 
   /**
+   * As {@link #read}, for a caller that verifies no checksum in the content. The bytes are from a
+   * replica that has passed them, if one does. The first call waits for a scan of the whole file.
+   */
+  default CompletableFuture<byte[]> readVerifiedReplica(long fileId, long offset, int length) {
+    return read(fileId, offset, length);
+  }
+
+  /**
    * As {@link #read}, and applies {@code decoder}. If that throws {@code CORRUPTED}, it is applied
    * to the same range from each other replica or combination of shards.
    */

@@ -195,7 +195,7 @@ final class BackupTaskWorker {
     public CompletableFuture<ByteString> readChunk(BackupTask.Copy task, long offset, int length) {
       BackupFile file = task.getFile();
       return fileService
-          .read(file.getFileId(), file.getStartOffset() + offset, length)
+          .readVerifiedReplica(file.getFileId(), file.getStartOffset() + offset, length)
           .thenApply(UnsafeByteOperations::unsafeWrap);
     }
 

@@ -75,6 +75,7 @@ final class SnapshotFileReader {
         offset >= 0 && offset <= file.getFileSizeBytes() - length,
         "offset=%d and length=%d lie outside a store file of %d bytes"
             .formatted(offset, length, file.getFileSizeBytes()));
-    return fileService.read(file.getFileId(), file.getStartOffset() + offset, length);
+    return fileService.readVerifiedReplica(
+        file.getFileId(), file.getStartOffset() + offset, length);
   }
 }

@@ -175,6 +175,11 @@ public final class FileServiceClient implements FileService {
   }
 
   @Override
+  public CompletableFuture<byte[]> readVerifiedReplica(long fileId, long offset, int length) {
+    return reader.readVerifiedReplica(fileId, offset, length);
+  }
+
+  @Override
   public void requestVerification(long fileId) {
     reader.requestVerification(fileId);
   }

@@ -35,6 +35,21 @@ final class ContentVerifier {
     this.scannerFactory = scannerFactory;
   }
 
+  /** As {@link #verifyReplica}, but reads nothing after a success of this method. */
+  CompletableFuture<Boolean> verifyReplicaOnce(Replica replica, long length) {
+    if (replica.hasPassedVerification(length)) {
+      return completedFuture(true);
+    }
+    return verifyReplica(replica, length)
+        .thenApply(
+            isValid -> {
+              if (isValid) {
+                replica.recordPassedVerification(length);
+              }
+              return isValid;
+            });
+  }
+
   /** Returns whether the first {@code length} bytes pass. Concurrent calls share one scan. */
   CompletableFuture<Boolean> verifyReplica(Replica replica, long length) {
     if (replica.hasFailedVerification(length)) {

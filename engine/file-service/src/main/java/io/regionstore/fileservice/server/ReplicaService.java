@@ -265,8 +265,10 @@ final class ReplicaService {
 
   private CompletableFuture<VerifyResponse> verifyContent(VerifyRequest request) {
     checkDisk();
-    return verifier
-        .verifyReplica(store.getReplica(request.getFileId()), request.getLength())
+    Replica replica = store.getReplica(request.getFileId());
+    return (request.getAcceptsEarlierSuccess()
+            ? verifier.verifyReplicaOnce(replica, request.getLength())
+            : verifier.verifyReplica(replica, request.getLength()))
         .thenApply(isValid -> VerifyResponse.newBuilder().setIsValid(isValid).build());
   }
 

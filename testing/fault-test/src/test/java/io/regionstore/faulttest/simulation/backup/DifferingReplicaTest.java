@@ -4,14 +4,11 @@ import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.regionstore.client.BackupOptions;
-import io.regionstore.client.Scan;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.disk.Page;
 import io.regionstore.fileservice.disk.ReplicaName;
 import io.regionstore.runtime.Disk.DiskFile;
-import io.regionstore.runtime.ErrorCode;
 import io.regionstore.simulation.NetworkRule;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -86,23 +82,26 @@ class DifferingReplicaTest extends BackupFixture {
         .noneMatch(warning -> warning.contains("checksums"));
   }
 
-  /** A backup copies the bytes of one replica, and verifies no block. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void backsUpCorrectReplica(int correctIndex) throws IOException {
+    changeStoreFileReplicasExcept(correctIndex);
+
+    createBackup();
+
+    assertThat(restoreAndScan(script)).isEqualTo(expectedValues);
+  }
+
   @Test
-  @Tag("expected-failure")
-  void backsUpCorrectReplica() throws IOException {
+  void backsUpNoDifferingReplicaWhileCorrectOneIsAbsent() throws IOException {
     Node correctHolder = listReplicas(findStoreFileId()).getFirst().node();
     changeStoreFileReplicasExcept(0);
     correctHolder.getProcess().kill();
+    script.simulation.schedule(Duration.ofSeconds(10), correctHolder::start);
+
     createBackup();
-    correctHolder.start();
 
-    script.await(script.admin.restoreBackup(directory, RESTORED, BackupOptions.DEFAULT));
-
-    assertThat(script.scanValues(TABLE)).isEqualTo(expectedValues);
-    assertFailure(
-        script.createClient().getAsyncTable(RESTORED).scanToList(Scan.ALL),
-        ErrorCode.CORRUPTED,
-        "checksum");
+    assertThat(restoreAndScan(script)).isEqualTo(expectedValues);
   }
 
   private void restartRegionServers() {
