@@ -8,6 +8,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * What the command line and the connectors need of a client beyond {@link RegionStoreClient}. It is
@@ -43,6 +45,22 @@ public interface OperatorClient extends RegionStoreClient {
    * As {@link Table#scan}, but fails with {@code NOT_FOUND} unless the table has {@code tableId}.
    */
   Iterator<Row> scanTable(String tableName, long tableId, Scan scan);
+
+  /** Returns a view whose operations fail with {@code NOT_FOUND} unless it has {@code tableId}. */
+  Table getBoundTable(String tableName, long tableId);
+
+  /**
+   * As {@link Table#newBulkWriter(long, Consumer)}. A row fails if {@code cancellation}, which the
+   * event loop evaluates, is true just before one of its attempts.
+   */
+  BulkWriter createBulkWriter(
+      String tableName,
+      BooleanSupplier cancellation,
+      long maxBufferedBytes,
+      Consumer<RowFailure> failureListener);
+
+  /** Returns whether a file of the load {@code loadId} has covered {@code key}, and blocks. */
+  boolean isKeyLoaded(String tableName, long loadId, long creationTimeMicros, byte[] key);
 
   /** Calls an idempotent {@code method} of the active master, with retries. */
   <Q, R> CompletableFuture<R> callMaster(RpcMethod<Q, R> method, Q request, boolean isWrite);

@@ -49,6 +49,7 @@ import io.regionstore.client.internal.scan.TableReader;
 import io.regionstore.client.internal.write.BatchWrite;
 import io.regionstore.client.internal.write.BufferedBulkWriter;
 import io.regionstore.client.internal.write.FileLoad;
+import io.regionstore.client.internal.write.LoadProbe;
 import io.regionstore.client.internal.write.RangeDeletion;
 import io.regionstore.client.internal.write.TableWriter;
 import io.regionstore.client.internal.write.TimestampAssignment;
@@ -66,9 +67,11 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Takes snapshots of the arguments on the caller's thread, and starts operations on the loop. */
 final class DefaultAsyncTable implements AsyncTable {
@@ -104,6 +107,10 @@ final class DefaultAsyncTable implements AsyncTable {
   public AsyncTable withDeadlineAfter(Duration timeout) {
     return new DefaultAsyncTable(
         this, tableScope.withDeadlineAfter(timeout, context.loop.getMonotonicNanos()));
+  }
+
+  AsyncTable withTableId(long tableId) {
+    return new DefaultAsyncTable(this, tableScope.withTableId(tableId));
   }
 
   AsyncTable withSheddingPolicy(WriteSheddingPolicy sheddingPolicy) {
@@ -172,13 +179,27 @@ final class DefaultAsyncTable implements AsyncTable {
 
   @Override
   public BulkWriter newBulkWriter() {
-    return new BufferedBulkWriter(
-        context, writer, caller, BulkWriter.DEFAULT_MAX_BUFFERED_BYTES, null);
+    return createBulkWriter(() -> false, BulkWriter.DEFAULT_MAX_BUFFERED_BYTES, null);
   }
 
   @Override
   public BulkWriter newBulkWriter(long maxBufferedBytes, Consumer<RowFailure> failureListener) {
-    return new BufferedBulkWriter(context, writer, caller, maxBufferedBytes, failureListener);
+    return createBulkWriter(() -> false, maxBufferedBytes, failureListener);
+  }
+
+  BulkWriter createBulkWriter(
+      BooleanSupplier cancellation,
+      long maxBufferedBytes,
+      @Nullable Consumer<RowFailure> failureListener) {
+    CallerScope writerScope =
+        CallerScope.UNLIMITED.withTableId(tableScope.tableId()).withCancellation(cancellation);
+    return new BufferedBulkWriter(
+        context, writer, caller, writerScope, maxBufferedBytes, failureListener);
+  }
+
+  CompletableFuture<Boolean> probeLoad(long loadId, long creationTimeMicros, byte[] key) {
+    return submitOperation(
+        key.length, scope -> LoadProbe.start(router, loadId, creationTimeMicros, key, scope));
   }
 
   @Override

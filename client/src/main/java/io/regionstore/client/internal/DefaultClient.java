@@ -3,6 +3,7 @@ package io.regionstore.client.internal;
 import io.regionstore.client.Admin;
 import io.regionstore.client.AsyncAdmin;
 import io.regionstore.client.AsyncTable;
+import io.regionstore.client.BulkWriter;
 import io.regionstore.client.ChangePageReader;
 import io.regionstore.client.ChangeStreamPage;
 import io.regionstore.client.ChangeToken;
@@ -11,6 +12,7 @@ import io.regionstore.client.GatewayClient;
 import io.regionstore.client.OperatorClient;
 import io.regionstore.client.QueryReader;
 import io.regionstore.client.Row;
+import io.regionstore.client.RowFailure;
 import io.regionstore.client.RowSetReader;
 import io.regionstore.client.Scan;
 import io.regionstore.client.Table;
@@ -44,6 +46,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Wires the parts of one client together. Thread-safe. */
@@ -205,6 +209,29 @@ public final class DefaultClient implements GatewayClient, OperatorClient {
             .createQueryReader(tableId, List.of())
             .createScanner(scan),
         caller);
+  }
+
+  @Override
+  public Table getBoundTable(String tableName, long tableId) {
+    return new Table(getCachedTable(tableName, CallerIdentity.SELF).withTableId(tableId), caller);
+  }
+
+  @Override
+  public boolean isKeyLoaded(String tableName, long loadId, long creationTimeMicros, byte[] key) {
+    return caller.awaitRead(
+        () ->
+            getCachedTable(tableName, CallerIdentity.SELF)
+                .probeLoad(loadId, creationTimeMicros, key.clone()));
+  }
+
+  @Override
+  public BulkWriter createBulkWriter(
+      String tableName,
+      BooleanSupplier cancellation,
+      long maxBufferedBytes,
+      Consumer<RowFailure> failureListener) {
+    return getCachedTable(tableName, CallerIdentity.SELF)
+        .createBulkWriter(cancellation, maxBufferedBytes, failureListener);
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.regionstore.client.BulkWriter;
 import io.regionstore.client.Cell;
 import io.regionstore.client.InvalidRequestException;
+import io.regionstore.client.OperatorClient;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.RowFailure;
 import io.regionstore.client.RowMutation;
@@ -38,15 +39,19 @@ final class PartitionWriter implements DataWriter<InternalRow> {
   private long mutationSizeBytes;
 
   PartitionWriter(
-      SourceOptions options, Layout layout, FieldCodec keyCodec, long defaultTimestampMicros) {
+      SourceOptions options,
+      long tableId,
+      Layout layout,
+      FieldCodec keyCodec,
+      long defaultTimestampMicros) {
     this.layout = layout;
     this.keyCodec = keyCodec;
     this.defaultTimestampMicros = defaultTimestampMicros;
     allowsAnyTimestamp = options.allowsAnyTimestamp();
     client = options.connectTaskClient();
     writer =
-        client
-            .getTable(options.tableName())
+        OperatorClient.fromClient(client)
+            .getBoundTable(options.tableName(), tableId)
             .newBulkWriter(
                 BulkWriter.DEFAULT_MAX_BUFFERED_BYTES,
                 failure -> firstFailure.compareAndSet(null, failure));

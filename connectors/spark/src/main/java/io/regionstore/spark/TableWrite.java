@@ -1,7 +1,6 @@
 package io.regionstore.spark;
 
 import io.regionstore.client.OperatorClient;
-import io.regionstore.client.RegionStoreClient;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.connector.write.BatchWrite;
 import org.apache.spark.sql.connector.write.DataWriter;
@@ -18,11 +17,15 @@ record TableWrite(
     SourceOptions options, Layout layout, FieldCodec keyCodec, boolean hasTimestampColumn)
     implements Write, BatchWrite {
   private record WriterFactory(
-      SourceOptions options, Layout layout, FieldCodec keyCodec, long defaultTimestampMicros)
+      SourceOptions options,
+      long tableId,
+      Layout layout,
+      FieldCodec keyCodec,
+      long defaultTimestampMicros)
       implements DataWriterFactory {
     @Override
     public DataWriter<InternalRow> createWriter(int partitionId, long taskId) {
-      return new PartitionWriter(options, layout, keyCodec, defaultTimestampMicros);
+      return new PartitionWriter(options, tableId, layout, keyCodec, defaultTimestampMicros);
     }
   }
 
@@ -38,18 +41,23 @@ record TableWrite(
 
   @Override
   public DataWriterFactory createBatchWriterFactory(PhysicalWriteInfo info) {
-    return new WriterFactory(
-        options, layout, keyCodec, hasTimestampColumn ? 0 : fetchTimestampMicros());
+    try (OperatorClient client = OperatorClient.fromClient(options.connectTaskClient())) {
+      long tableId = client.lookUpTableId(options.tableName());
+      return new WriterFactory(
+          options,
+          tableId,
+          layout,
+          keyCodec,
+          hasTimestampColumn ? 0 : fetchTimestampMicros(client));
+    }
   }
 
   /** The driver's clock may be wrong, and would then reorder the job and other clients' writes. */
-  private long fetchTimestampMicros() {
-    try (RegionStoreClient client = options.connectTaskClient()) {
-      return OperatorClient.fromClient(client)
-          .assignTimestampMicros(options.tableName())
-          // Whole milliseconds are valid in tables of either granularity.
-          .orElseGet(() -> System.currentTimeMillis() * 1000);
-    }
+  private long fetchTimestampMicros(OperatorClient client) {
+    return client
+        .assignTimestampMicros(options.tableName())
+        // Whole milliseconds are valid in tables of either granularity.
+        .orElseGet(() -> System.currentTimeMillis() * 1000);
   }
 
   /** Several attempts of a task may commit, since they write the same cells. */

@@ -14,10 +14,17 @@ import io.regionstore.launcher.ClusterOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
+import org.apache.spark.sql.connector.write.DataWriter;
+import org.apache.spark.sql.connector.write.DataWriterFactory;
 import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+import org.apache.spark.unsafe.types.UTF8String;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -160,6 +167,36 @@ class DataSourceTest extends SparkFixture {
     assertThatThrownBy(rows::hasNext).hasMessageContaining("table 'replaced' was dropped");
     assertThat(formatRows(createReader("replaced").schema("key STRING, speed INT").load()))
         .containsExactly("[c,2]");
+  }
+
+  @Test
+  void failsWriteWhoseTableIsReplacedAfterPlanning() throws IOException {
+    createTable("rewritten");
+    var options =
+        SourceOptions.parseOptions(
+            new CaseInsensitiveStringMap(
+                Map.of(
+                    "table",
+                    "rewritten",
+                    "seeds",
+                    spark.conf().get("spark.datasource.regionstore.seeds"))));
+    StructType schema = StructType.fromDDL("key STRING, speed INT");
+    DataWriterFactory factory =
+        new TableWrite(
+                options,
+                new ColumnLayout(schema, new ColumnNames(List.of(FAMILY), FAMILY), null),
+                Schemas.requireColumn(schema, Schemas.KEY, Schemas.BYTE_TYPES),
+                /* hasTimestampColumn= */ false)
+            .createBatchWriterFactory(() -> 1);
+    client.getAdmin().dropTable("rewritten");
+    Table replacement = createTable("rewritten");
+
+    try (DataWriter<InternalRow> writer = factory.createWriter(0, 0)) {
+      writer.write(new GenericInternalRow(new Object[] {UTF8String.fromString("a"), 1}));
+
+      assertThatThrownBy(writer::commit).hasMessageContaining("table 'rewritten' was dropped");
+    }
+    assertThat(replacement.get("a")).isEmpty();
   }
 
   @Test

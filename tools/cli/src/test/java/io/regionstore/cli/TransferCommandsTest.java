@@ -4,19 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.regionstore.client.Cell;
+import io.regionstore.client.LoadFileBuilder;
 import io.regionstore.client.RegionStoreClient;
 import io.regionstore.client.Row;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
 import io.regionstore.client.Selection;
+import io.regionstore.importexport.BulkOptions;
 import io.regionstore.importexport.ImportOptions;
 import io.regionstore.importexport.Importer;
 import io.regionstore.importexport.Progress;
 import io.regionstore.launcher.LocalCluster;
 import io.regionstore.launcher.Signal;
+import io.regionstore.protocol.ByteWriter;
+import io.regionstore.protocol.PackedMutations;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintWriter;
+import java.io.SequenceInputStream;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -24,11 +30,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -127,6 +136,100 @@ class TransferCommandsTest {
     assertThat(cluster.execute("export loaded").expectSuccess().lines().skip(1))
         .map(line -> line.replaceAll(",.*,", "="))
         .containsExactly("a=idle", "z=parked", "z=moving");
+  }
+
+  @Test
+  void bulkImportAppliesOnceAfterChangeOfFamilies() throws IOException {
+    cluster.execute("table create altered --family a --family b --family c").expectSuccess();
+    String command =
+        "import altered %s --key-columns van --bulk --load-id first"
+            .formatted(writeFile("van,b:q,c:q\nz,1,2\n"));
+    cluster.execute(command).expectSuccess();
+    cluster.execute("delete altered z").expectSuccess();
+
+    for (String change : List.of("--drop-family a", "--drop-family b", "--add-family b")) {
+      cluster.execute("table alter altered " + change).expectSuccess();
+    }
+
+    assertThat(cluster.execute(command).errors()).contains("1 row(s) were skipped");
+    assertThat(cluster.queryField("scan altered", "key")).isEmpty();
+  }
+
+  @Test
+  void bulkImportResumesLoadOfEarlierRelease() throws IOException {
+    cluster.execute("table create upgraded --family f").expectSuccess();
+    var checksum = new CRC32C();
+    for (String key : List.of("z", "a")) {
+      checksum.update(key.getBytes(StandardCharsets.UTF_8));
+      checksum.update(packCell());
+    }
+    UUID hash =
+        UUID.nameUUIDFromBytes((checksum.getValue() + " 2 first").getBytes(StandardCharsets.UTF_8));
+    try (var client = RegionStoreClient.connect(cluster.getSeeds())) {
+      // Release 0.4.0 derives this id, and is interrupted after the lowest key.
+      var builder =
+          new LoadFileBuilder(
+              hash.getMostSignificantBits() ^ hash.getLeastSignificantBits(),
+              List.of("f"),
+              client.getTable("upgraded")::load);
+      builder.addPackedCells(new byte[] {'a'}, packCell(), packCell().length);
+      builder.finish();
+    }
+    cluster.execute("delete upgraded a").expectSuccess();
+
+    cluster
+        .execute(
+            "import upgraded %s --key-columns van --bulk --load-id first"
+                .formatted(writeFile("van,q\nz,1\na,1\n")))
+        .expectSuccess();
+
+    assertThat(cluster.queryField("scan upgraded", "key")).containsExactly("z");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void importFailsIfTableIsReplacedAfterItsStart(boolean isBulk) throws IOException {
+    String name = "replaced-" + isBulk;
+    cluster.execute("table create %s --family f".formatted(name)).expectSuccess();
+    var options = ImportOptions.forKeyColumns(List.of("k"));
+    var progress = new Progress(new PrintWriter(new StringWriter()), false, () -> Double.NaN);
+    var input =
+        new SequenceInputStream(
+            new InputStream() {
+              @Override
+              public int read(byte[] buffer, int offset, int length) {
+                return read();
+              }
+
+              @Override
+              public int read() {
+                cluster.execute("table drop " + name).expectSuccess();
+                cluster.execute("table create %s --family f".formatted(name)).expectSuccess();
+                return -1;
+              }
+            },
+            new ByteArrayInputStream("k,v\na,1\n".getBytes(StandardCharsets.UTF_8)));
+
+    try (var client = RegionStoreClient.connect(cluster.getSeeds())) {
+      if (isBulk) {
+        var bulkOptions = new BulkOptions("", directory);
+        assertThatThrownBy(
+                () -> Importer.loadRows(client, name, input, options, bulkOptions, progress))
+            .hasMessageContaining("was dropped");
+      } else {
+        assertThat(Importer.importRows(client, name, input, options, progress))
+            .isEqualTo(new Importer.Result(0, 1, 0, 0));
+      }
+    }
+
+    assertThat(cluster.queryField("scan " + name, "key")).isEmpty();
+  }
+
+  private static byte[] packCell() {
+    var cells = new ByteWriter(0);
+    PackedMutations.writeSetCell(
+        cells, 1, new byte[] {'q'}, PackedMutations.SERVER_TIMESTAMP, new byte[] {'1'});
+    return Arrays.copyOf(cells.getArray(), cells.getLength());
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.regionstore.client.FamilyDefinition;
 import io.regionstore.client.LoadAttempts;
 import io.regionstore.client.LoadFile;
 import io.regionstore.client.LoadFileBuilder;
+import io.regionstore.client.OperatorClient;
 import io.regionstore.client.RegionStoreException;
 import io.regionstore.client.Retention;
 import io.regionstore.client.Table;
@@ -49,19 +50,28 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
   /** A repeated load applies once, so it may outwait compactions that exceed its timeout. */
   private static final int MAX_ATTEMPT_COUNT = 10;
 
+  private final OperatorClient client;
   private final Table table;
   private final TableDefinition definition;
   private final List<String> families;
   private final BulkOptions bulkOptions;
   private final RowSorter sorter;
   private final ByteWriter packedCells = new ByteWriter(0);
+
+  /** Of the rows with the names of their families, so that no change of the table affects it. */
   private final CRC32C inputChecksum = new CRC32C();
+
+  /** That of release 0.4.0, which has the families' indexes in the table's definition. */
+  private final CRC32C packedChecksum = new CRC32C();
+
+  private final ByteWriter checksumInput = new ByteWriter(0);
 
   /** The order of stored cells, which spares the servers a sort of each row. */
   private final Comparator<Cell> cellOrder;
 
   private CompletableFuture<Void> runningLoad = CompletableFuture.completedFuture(null);
   private byte[] lastKey = {};
+  private byte[] minKey = {};
   private long rowCount;
   private long sortedRecordCount;
   private long recordCount;
@@ -82,12 +92,14 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
   private byte[] lastSortedKey = {};
 
   BulkLoader(
+      OperatorClient client,
       Table table,
       TableDefinition definition,
       ImportOptions options,
       BulkOptions bulkOptions,
       Progress progress) {
     super(options, progress);
+    this.client = client;
     this.table = table;
     this.definition = definition;
     families = definition.families().stream().map(FamilyDefinition::name).toList();
@@ -139,8 +151,12 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
           cell.value());
     }
     Limits.checkLength("row", packedCells.getLength(), Limits.MAX_MUTATION_BYTES);
-    inputChecksum.update(row.key());
-    inputChecksum.update(packedCells.getArray(), 0, packedCells.getLength());
+    packedChecksum.update(row.key());
+    packedChecksum.update(packedCells.getArray(), 0, packedCells.getLength());
+    updateInputChecksum(row.key(), cells);
+    if (recordCount == 0 || Arrays.compareUnsigned(row.key(), minKey) < 0) {
+      minKey = row.key();
+    }
     try {
       sorter.addRow(row.key(), packedCells.getArray(), packedCells.getLength());
     } catch (IOException failure) {
@@ -151,6 +167,21 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
     }
     lastKey = row.key();
     recordCount++;
+  }
+
+  /** {@code cells} are sorted within each family. This method reorders the families. */
+  private void updateInputChecksum(byte[] key, Cell[] cells) {
+    Arrays.sort(cells, Comparator.comparing(Cell::family));
+    checksumInput.truncate(0);
+    checksumInput.writeField(key);
+    checksumInput.writeVarint(cells.length);
+    for (Cell cell : cells) {
+      checksumInput.writeField(cell.family().getBytes(StandardCharsets.UTF_8));
+      checksumInput.writeField(cell.qualifier());
+      checksumInput.writeLong(cell.timestampMicros());
+      checksumInput.writeField(cell.value());
+    }
+    inputChecksum.update(checksumInput.getArray(), 0, checksumInput.getLength());
   }
 
   /** A server would reject the cell's whole file, and could not name its line. */
@@ -202,7 +233,7 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
         "to resume this load after an interruption, repeat the command with --load-id " + loadId);
     var builder =
         new LoadFileBuilder(
-            computeLoadId(loadId),
+            selectLoadId(loadId),
             parseCreationTimeMicros(loadId),
             families,
             listVersionLimits(),
@@ -288,9 +319,20 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
             failure));
   }
 
+  /** A load that 0.4.0 has begun keeps its id. That release loads the lowest key first. */
+  private long selectLoadId(String loadId) {
+    long packedId = computeLoadId(packedChecksum, loadId);
+    return !bulkOptions.loadId().isEmpty()
+            && recordCount > 0
+            && client.isKeyLoaded(
+                table.getName(), packedId, parseCreationTimeMicros(loadId), minKey)
+        ? packedId
+        : computeLoadId(inputChecksum, loadId);
+  }
+
   /** Other rows get another id, so that a reused {@code --load-id} cannot skip them. */
-  private long computeLoadId(String loadId) {
-    String identity = "%d %d %s".formatted(inputChecksum.getValue(), recordCount, loadId);
+  private long computeLoadId(CRC32C checksum, String loadId) {
+    String identity = "%d %d %s".formatted(checksum.getValue(), recordCount, loadId);
     UUID hash = UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8));
     return hash.getMostSignificantBits() ^ hash.getLeastSignificantBits();
   }

@@ -1,7 +1,9 @@
 package io.regionstore.importexport;
 
 import io.regionstore.client.FamilyDefinition;
+import io.regionstore.client.OperatorClient;
 import io.regionstore.client.RegionStoreClient;
+import io.regionstore.client.Table;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
@@ -78,7 +80,7 @@ public final class Importer {
       throws IOException {
     TableDefinition definition = client.getAdmin().lookUpTable(tableName);
     List<String> families = definition.families().stream().map(FamilyDefinition::name).toList();
-    var loader = new RowLoader(client.getTable(tableName), definition, options, progress);
+    var loader = new RowLoader(bindTable(client, tableName), definition, options, progress);
     try (loader) {
       readRecords(input, options, families, loader);
     } catch (IllegalArgumentException exception) {
@@ -104,7 +106,13 @@ public final class Importer {
     TableDefinition definition = client.getAdmin().lookUpTable(tableName);
     List<String> families = definition.families().stream().map(FamilyDefinition::name).toList();
     try (var loader =
-        new BulkLoader(client.getTable(tableName), definition, options, bulkOptions, progress)) {
+        new BulkLoader(
+            OperatorClient.fromClient(client),
+            bindTable(client, tableName),
+            definition,
+            options,
+            bulkOptions,
+            progress)) {
       loader.checkTable();
       readRecords(input, options, families, loader);
       return loader.loadRows();
@@ -112,6 +120,12 @@ public final class Importer {
       throw new StoreException(
           ErrorCode.INVALID_ARGUMENT, exception.getMessage() + ". No row was loaded");
     }
+  }
+
+  /** An import that continued in a new table of the same name would leave a part of its rows. */
+  private static Table bindTable(RegionStoreClient client, String tableName) {
+    OperatorClient operator = OperatorClient.fromClient(client);
+    return operator.getBoundTable(tableName, operator.lookUpTableId(tableName));
   }
 
   static void readRecords(

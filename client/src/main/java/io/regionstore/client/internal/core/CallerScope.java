@@ -13,25 +13,35 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Who calls, and how long it waits for its operations, within the client's operation timeout. */
+/**
+ * Who calls, and how long it waits for its operations, within the client's operation timeout.
+ *
+ * @param tableId the only table that the operations may reach, or 0 for any that has their name
+ */
 public record CallerScope(
     OptionalLong deadlineNanos,
     BooleanSupplier cancellation,
     CallerIdentity identity,
-    WriteSheddingPolicy sheddingPolicy) {
+    WriteSheddingPolicy sheddingPolicy,
+    long tableId) {
   public static final CallerScope UNLIMITED =
       createScope(CallerIdentity.SELF, WriteSheddingPolicy.NEVER);
 
   public static CallerScope createScope(
       CallerIdentity identity, WriteSheddingPolicy sheddingPolicy) {
-    return new CallerScope(OptionalLong.empty(), () -> false, identity, sheddingPolicy);
+    return new CallerScope(
+        OptionalLong.empty(), () -> false, identity, sheddingPolicy, /* tableId= */ 0);
   }
 
   public CallerScope withDeadlineAfter(Duration timeout, long nowNanos) {
     long newDeadlineNanos =
         nowNanos + Math.min(Long.MAX_VALUE / 2, Math.max(0, TimeUnit.NANOSECONDS.convert(timeout)));
     return new CallerScope(
-        OptionalLong.of(limitDeadline(newDeadlineNanos)), cancellation, identity, sheddingPolicy);
+        OptionalLong.of(limitDeadline(newDeadlineNanos)),
+        cancellation,
+        identity,
+        sheddingPolicy,
+        tableId);
   }
 
   /** Returns a scope that is also cancelled once {@code condition} is true. */
@@ -40,7 +50,12 @@ public record CallerScope(
         deadlineNanos,
         () -> cancellation.getAsBoolean() || condition.getAsBoolean(),
         identity,
-        sheddingPolicy);
+        sheddingPolicy,
+        tableId);
+  }
+
+  public CallerScope withTableId(long newTableId) {
+    return new CallerScope(deadlineNanos, cancellation, identity, sheddingPolicy, newTableId);
   }
 
   /**
@@ -53,7 +68,8 @@ public record CallerScope(
         Futures.invoke(
             () ->
                 call.apply(
-                    new CallerScope(deadlineNanos, result::isDone, identity, sheddingPolicy))),
+                    new CallerScope(
+                        deadlineNanos, result::isDone, identity, sheddingPolicy, tableId))),
         result);
     return result;
   }

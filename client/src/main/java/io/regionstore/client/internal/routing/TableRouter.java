@@ -189,6 +189,11 @@ public final class TableRouter {
 
   private void sendAttempt(Operation operation, Schema schema, Address owner) {
     try {
+      long expectedTableId = operation.scope.tableId();
+      if (expectedTableId != 0 && expectedTableId != schema.getTableId()) {
+        throw new InvalidRequestException(
+            ErrorCode.NOT_FOUND, "table '" + tableName + "' was dropped", null);
+      }
       operation.attemptSchema = schema;
       operation.sendAttempt(schema, owner);
     } catch (InvalidRequestException invalid) {

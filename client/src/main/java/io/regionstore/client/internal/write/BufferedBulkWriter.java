@@ -45,6 +45,7 @@ public final class BufferedBulkWriter implements BulkWriter {
 
   private final ClientContext context;
   private final BlockingCaller caller;
+  private final CallerScope writerScope;
   private final long maxBufferedBytes;
   private final @Nullable Consumer<RowFailure> failureListener;
 
@@ -59,7 +60,7 @@ public final class BufferedBulkWriter implements BulkWriter {
   private final RowSequencer sequencer;
   private final Deque<Flush> flushes = new ArrayDeque<>();
   private AtomicBoolean cancellation = new AtomicBoolean();
-  private CallerScope scope = CallerScope.UNLIMITED.withCancellation(cancellation::get);
+  private CallerScope scope;
   private long startedCount;
   private long finishedCount;
 
@@ -71,11 +72,14 @@ public final class BufferedBulkWriter implements BulkWriter {
       ClientContext context,
       TableWriter writer,
       BlockingCaller caller,
+      CallerScope writerScope,
       long maxBufferedBytes,
       @Nullable Consumer<RowFailure> failureListener) {
     Arguments.checkRange("maxBufferedBytes", maxBufferedBytes, 1, Long.MAX_VALUE);
     this.context = context;
     this.caller = caller;
+    this.writerScope = writerScope;
+    this.scope = writerScope.withCancellation(cancellation::get);
     this.maxBufferedBytes = maxBufferedBytes;
     this.failureListener = failureListener;
     this.sequencer = new RowSequencer(writer, this::handleOutcome, /* outlastsBacklog= */ true);
@@ -185,7 +189,7 @@ public final class BufferedBulkWriter implements BulkWriter {
     if (cancelsRows) {
       cancellation.set(true);
       cancellation = new AtomicBoolean();
-      scope = CallerScope.UNLIMITED.withCancellation(cancellation::get);
+      scope = writerScope.withCancellation(cancellation::get);
     }
     flushes.add(new Flush(startedCount, startedCount - finishedCount, result));
     completeFinishedFlushes();
