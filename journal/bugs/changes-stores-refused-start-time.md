@@ -8,14 +8,16 @@ The command saved its start token before the first read.
 
 ## Fix
 
-A run that has created the token file from a start time deletes it if a region refuses that time before the reader has caught up.
+Before it creates a token file from a start time, the command reads from that time until every region has accepted it, and prints nothing of that. It never deletes the file.
 
 The first fix saved the token once a batch had arrived. Another tester showed that a batch can come from one region, while a later one refuses.
 
+The second fix deleted a new token file at any expiry before the first catch-up. A third tester pointed out that this includes an expiry after real progress. A supervisor that computes `--start-time` at each start then continued past the gap after one error. A blocked pipe and a stream that was disabled and enabled again showed the deletion on real processes.
+
 ## Cost
 
-The corrected command prints the changes of the refused run again.
+The first run with a start time reads about one page per region twice.
 
 ## Tests
 
-`ClientCommandsTest#printsChangesAndResumesFromTokenFile`
+`ClientCommandsTest#printsChangesAndResumesFromTokenFile` and `StandardStreamsTest#keepsNewTokenFileIfTokenExpiresBeforeCatchUp`.

@@ -65,26 +65,28 @@ final class ChangesCommand extends ClientCommand.ForTable {
       description = "Without a token, start at this position: ISO 8601, or microseconds.")
   private @Nullable Long startTimeMicros;
 
-  /** A token file that this run creates, until every region has accepted its start time. */
-  private @Nullable Path provisionalTokenFile;
-
   @Override
   void execute(RegionStoreClient client) throws IOException {
     Table table = client.getTable(tableName);
+    ChangeToken startToken = findStartToken(table);
     if (startTimeMicros != null
         && tokenFile != null
         && !printsTokens
         && Files.notExists(tokenFile)) {
-      provisionalTokenFile = tokenFile;
+      checkStartToken(table, startToken);
     }
-    try {
-      printChanges(table, findStartToken(table));
-    } catch (InvalidRequestException failure) {
-      if (provisionalTokenFile != null
-          && failure.getReason() == InvalidRequestException.Reason.EXPIRED_CHANGE_TOKEN) {
-        Files.deleteIfExists(provisionalTokenFile);
+    printChanges(table, startToken);
+  }
+
+  /**
+   * Throws if any region refuses {@code token}. A token file takes precedence over a corrected
+   * start time, and must outlast every later failure, or the next run would skip changes.
+   */
+  private static void checkStartToken(Table table, ChangeToken token) {
+    for (ChangeBatch batch : table.readChanges(token)) {
+      if (batch.isCaughtUp() || batch.token().getWatermark() > token.getWatermark()) {
+        return;
       }
-      throw failure;
     }
   }
 
@@ -94,9 +96,6 @@ final class ChangesCommand extends ClientCommand.ForTable {
     }
     long lastSaveNanos = System.nanoTime();
     for (ChangeBatch batch : table.readChanges(startToken)) {
-      if (batch.isCaughtUp()) {
-        provisionalTokenFile = null;
-      }
       for (Change change : batch.changes()) {
         ChangeResult result = ChangeResult.fromChange(change);
         output.printResult(result, result::formatText);

@@ -60,6 +60,32 @@ class StandardStreamsTest {
   }
 
   @Test
+  void keepsNewTokenFileIfTokenExpiresBeforeCatchUp() throws Exception {
+    createTableWithChange("expired");
+    String position = cluster.queryField("changes expired", "position").getFirst();
+    Path input =
+        Files.writeString(
+            directory.resolve("input"),
+            IntStream.range(0, 400)
+                .mapToObj(index -> "a%d,%s\n".formatted(index, "v".repeat(10_000)))
+                .collect(Collectors.joining("", "key,q\n", "")));
+    cluster.execute("import expired --key-columns key " + input).expectSuccess();
+    String command = formatCommand("changes expired --token-file token --start-time " + position);
+
+    // The first batch exceeds the pipe, so the command waits while the stream is replaced.
+    String output =
+        runShell(
+            "%s | (head -c 1; %s; %s; cat) >/dev/null"
+                .formatted(
+                    command,
+                    formatCommand("table alter expired --change-retention 0s"),
+                    formatCommand("table alter expired --change-retention 1h")));
+
+    assertThat(output).contains("the change token cannot resume");
+    assertThat(directory.resolve("token")).exists();
+  }
+
+  @Test
   void syncsOutputFileBeforeToken() throws Exception {
     createTableWithChange("synced");
 
