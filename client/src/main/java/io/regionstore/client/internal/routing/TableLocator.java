@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -158,6 +159,26 @@ public final class TableLocator {
     } else {
       queuedRefreshes.put(cache.findInterval(operation.key, operation.isReverse), operation);
     }
+  }
+
+  /** Makes one attempt, and leaves the cached schema unchanged. */
+  public CompletableFuture<TableSchema> fetchSchemaFromMaster() {
+    LocateRequest request =
+        LocateRequest.newBuilder().setTableName(router.tableName).setMaxLocationCount(1).build();
+    var result = new CompletableFuture<TableSchema>();
+    Futures.handleOutcome(
+        context.directory.locateAtMaster(request, router.identity),
+        response -> result.complete(response.getSchema()),
+        failure ->
+            result.completeExceptionally(
+                Failures.createFailure(
+                    /* mayHaveTakenEffect= */ false,
+                    Failures.isRetryable(failure)
+                        ? ErrorCode.UNAVAILABLE
+                        : StoreException.getCode(failure),
+                    "cannot read the schema of table '%s' from the master: %s"
+                        .formatted(router.tableName, Failures.getMessage(failure)))));
+    return result;
   }
 
   /** Returns the waiters of the lookup for {@code operation}, or the queue at the bound. */

@@ -223,7 +223,9 @@ public final class ChangePoller implements ChangeReader, ChangePageReader {
     runningBacklogCount += isSmall ? 0 : 1;
     ChangeQuery query = ChangeQuery.newBuilder().setCursor(cursor).setMode(mode).build();
     Futures.handleOutcome(
-        fetcher.readPage(query, isSmall, this::checkStream, scope),
+        fetcher
+            .readPage(query, isSmall, this::checkStream, scope)
+            .thenCompose(this::refreshHistory),
         (page, readFailure) -> {
           runningCount--;
           runningBacklogCount -= isSmall ? 0 : 1;
@@ -333,6 +335,29 @@ public final class ChangePoller implements ChangeReader, ChangePageReader {
                       ? "which is being enabled"
                       : "at position=" + startMicros));
     }
+  }
+
+  /**
+   * A schema with fewer restarts than the token is outdated, or that of a copy. Only the master's
+   * schema tells which.
+   */
+  private CompletableFuture<ChangeStreamPage> refreshHistory(ChangeStreamPage page) {
+    int restartCount = page.schema().getMessage().getRestartCount();
+    if (newestSchema != null
+        || stream.getHistoriesList().stream()
+            .allMatch(history -> history.getRestartCount() <= restartCount)) {
+      return completedFuture(page);
+    }
+    return router
+        .locator
+        .fetchSchemaFromMaster()
+        .thenApply(
+            current -> {
+              if (current.getTableId() == stream.getTableId()) {
+                tryAdvanceHistory(current);
+              }
+              return page;
+            });
   }
 
   /** Returns false unless a page under {@code schema} continues the changes that have been read. */

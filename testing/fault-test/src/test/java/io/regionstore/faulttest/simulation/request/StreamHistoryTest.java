@@ -3,6 +3,7 @@ package io.regionstore.faulttest.simulation.request;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.client.AsyncTable;
 import io.regionstore.client.Change;
 import io.regionstore.client.ChangeBatch;
 import io.regionstore.client.ChangeReader;
@@ -105,6 +106,41 @@ class StreamHistoryTest extends ReplicationScenario {
     assertExpired(ChangeToken.parse(discardedToken.toString()), "returned to a copy");
     source.assertRejected(runningReader.readNextBatch(), "returned to a copy");
     assertThat(readChanges(keptToken).changes()).hasSize(1);
+  }
+
+  @Test
+  void resumesTokenUnderSchemaFromBeforeRestartOfMasters() {
+    byte[] splitKey = {'m'};
+    setChangeRetention(RETENTION);
+    source.splitAt("m");
+    Node staleServer = source.findOtherServer(source.findOwner("a"));
+    source.moveRegion("z", staleServer);
+    source.put("z", "1");
+    ChangeToken oldToken = getOldestToken();
+    AsyncTable staleTable = source.createClient().getAsyncTable(TABLE);
+    source.await(staleTable.getOldestChangeToken(UNBOUNDED, UNBOUNDED));
+    int restartCount = readChanges(oldToken).token().content.getHistories(0).getRestartCount();
+
+    List<Node> masters = source.cluster.getNodes(Node.Role.MASTER);
+    masters.forEach(master -> master.getProcess().kill());
+    masters.forEach(
+        master -> simulation.getNetwork().partition(master.getAddress(), staleServer.getAddress()));
+    masters.forEach(Node::start);
+    ChangeToken lowerToken = oldToken.withRange(UNBOUNDED, splitKey);
+    do {
+      simulation.runFor(Duration.ofMillis(20));
+      lowerToken = readChanges(lowerToken).token();
+    } while (lowerToken.content.getHistories(0).getRestartCount() == restartCount);
+    ChangeToken token = lowerToken.withCursors(oldToken.content.getCursorsList());
+
+    assertThat(
+            source
+                .await(
+                    staleTable
+                        .newChangeReader(token.withRange(splitKey, UNBOUNDED))
+                        .readNextBatch())
+                .changes())
+        .hasSize(1);
   }
 
   @Test
