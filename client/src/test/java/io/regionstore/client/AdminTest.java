@@ -32,6 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class AdminTest extends SimulatedClientTest {
@@ -106,6 +107,36 @@ class AdminTest extends SimulatedClientTest {
     assertThat(requests.get(0).getEarlierDropCount()).isEqualTo(7);
     assertThat(requests.get(0).getSchema().getFamilies(0).getRetention().getMaxVersions())
         .isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"512, 1", "513, 2"})
+  void repeatsCreationThatMasterHasRejectedForLaterDrops(int laterDropCount, int expectedCount) {
+    var requests = new ArrayList<CreateTableRequest>();
+    firstServer.serve(
+        AdminMethods.LIST_SNAPSHOTS,
+        _ ->
+            SnapshotList.newBuilder()
+                .setDropCount(requests.isEmpty() ? 0 : laterDropCount)
+                .build());
+    firstServer.serve(
+        AdminMethods.CREATE_TABLE,
+        request -> {
+          requests.add(request);
+          if (request.getEarlierDropCount() == 0) {
+            throw new StoreException(ErrorCode.NOT_FOUND, "injected");
+          }
+          return request.getSchema();
+        });
+
+    boolean isCreated =
+        await(
+            admin
+                .createTable(TableDefinition.create("trucks").withFamily("a"), List.of())
+                .handle((_, failure) -> failure == null));
+
+    assertThat(requests).hasSize(expectedCount);
+    assertThat(isCreated).isEqualTo(expectedCount == 2);
   }
 
   @Test

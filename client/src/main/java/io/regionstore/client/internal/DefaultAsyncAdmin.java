@@ -104,8 +104,7 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
         admin -> {
           splitKeys.forEach(key -> request.addSplitKeys(encodeKey(key)));
           return admin
-              .fetchDropCount()
-              .thenCompose(
+              .submitCreation(
                   dropCount -> {
                     dropCount.ifPresent(request::setEarlierDropCount);
                     return admin.submitCall(

@@ -35,6 +35,9 @@ public final class Limits {
    */
   public static final int MAX_ELEMENT_COUNT = 100_000;
 
+  /** The master recognizes a retried creation for this many later drops. */
+  public static final int RETAINED_DROP_COUNT = 512;
+
   /** A table is created in one turn of the master's event loop, which must stay short. */
   public static final int MAX_SPLIT_KEY_COUNT = 50_000;
 

@@ -7,6 +7,7 @@ import io.regionstore.client.internal.core.CallerScope;
 import io.regionstore.client.internal.routing.ClientContext;
 import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.Empty;
+import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.ListSnapshotsRequest;
 import io.regionstore.protocol.TableRequest;
 import io.regionstore.rpc.RpcMethod;
@@ -100,10 +101,37 @@ public final class AdminCaller {
   }
 
   /**
+   * Passes {@code creation} the master's count of drops. It is repeated with a later count if the
+   * master has rejected it for too many drops, although no attempt had an unknown outcome.
+   */
+  public <R> CompletableFuture<R> submitCreation(
+      Function<OptionalLong, CompletableFuture<R>> creation) {
+    return fetchDropCount().thenCompose(dropCount -> attemptCreation(creation, dropCount));
+  }
+
+  private <R> CompletableFuture<R> attemptCreation(
+      Function<OptionalLong, CompletableFuture<R>> creation, OptionalLong dropCount) {
+    return creation
+        .apply(dropCount)
+        .exceptionallyCompose(
+            failure -> {
+              if (dropCount.isEmpty() || StoreException.getCode(failure) != ErrorCode.NOT_FOUND) {
+                return failedFuture(failure);
+              }
+              return fetchDropCount()
+                  .thenCompose(
+                      laterCount ->
+                          laterCount.orElse(0) - dropCount.getAsLong() > Limits.RETAINED_DROP_COUNT
+                              ? attemptCreation(creation, laterCount)
+                              : failedFuture(failure));
+            });
+  }
+
+  /**
    * Reads the master's count of drops, with which it rejects a retried creation whose first attempt
    * it may have forgotten. A master of 0.4.0 has none. Any grant permits the read.
    */
-  public CompletableFuture<OptionalLong> fetchDropCount() {
+  private CompletableFuture<OptionalLong> fetchDropCount() {
     return submitCall(
             Kind.READ,
             AdminMethods.LIST_SNAPSHOTS,

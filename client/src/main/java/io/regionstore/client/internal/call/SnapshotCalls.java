@@ -9,11 +9,13 @@ import io.regionstore.protocol.CloneSnapshotRequest;
 import io.regionstore.protocol.CreateSnapshotRequest;
 import io.regionstore.protocol.ListSnapshotsRequest;
 import io.regionstore.protocol.SnapshotHandle;
+import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.ErrorCode;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** The steps that find and clone snapshots, which several operations share. */
@@ -29,8 +31,7 @@ public record SnapshotCalls(AdminCaller caller) {
     var request =
         CreateSnapshotRequest.newBuilder().setTableName(tableName).setSnapshotName(snapshotName);
     return caller
-        .fetchDropCount()
-        .thenCompose(
+        .submitCreation(
             dropCount -> {
               dropCount.ifPresent(request::setEarlierDropCount);
               return caller.changeTable(
@@ -85,20 +86,16 @@ public record SnapshotCalls(AdminCaller caller) {
             .setSnapshot(handle)
             .setNewTableName(newTableName)
             .setDropsSnapshot(dropsSnapshot);
+    Function<OptionalLong, CompletableFuture<TableSchema>> creation =
+        dropCount -> {
+          dropCount.ifPresent(request::setEarlierDropCount);
+          return caller.submitCall(
+              Kind.LONG_WRITE,
+              AdminMethods.CLONE_SNAPSHOT,
+              () -> request.setRequestId(caller.createRequestId()).build());
+        };
     // A clone that drops its snapshot cannot take effect twice.
-    CompletableFuture<OptionalLong> earlierDropCount =
-        dropsSnapshot
-            ? CompletableFuture.completedFuture(OptionalLong.empty())
-            : caller.fetchDropCount();
-    return earlierDropCount
-        .thenCompose(
-            dropCount -> {
-              dropCount.ifPresent(request::setEarlierDropCount);
-              return caller.submitCall(
-                  Kind.LONG_WRITE,
-                  AdminMethods.CLONE_SNAPSHOT,
-                  () -> request.setRequestId(caller.createRequestId()).build());
-            })
+    return (dropsSnapshot ? creation.apply(OptionalLong.empty()) : caller.submitCreation(creation))
         .thenApply(AdminMessages::decodeTable);
   }
 }

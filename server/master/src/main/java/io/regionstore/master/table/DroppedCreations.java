@@ -4,12 +4,13 @@ import io.regionstore.master.store.IdCounters;
 import io.regionstore.master.store.MetadataEdit;
 import io.regionstore.master.store.MetadataRows;
 import io.regionstore.master.store.MetadataState;
+import io.regionstore.protocol.Limits;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 
 /** Keeps a retried request from creating a table or snapshot again after its drop. */
 public final class DroppedCreations {
-  private static final int RETAINED_DROP_COUNT = 512;
+  private static final int RETAINED_DROP_COUNT = Limits.RETAINED_DROP_COUNT;
 
   private DroppedCreations() {}
 
