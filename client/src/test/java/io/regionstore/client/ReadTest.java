@@ -10,8 +10,11 @@ import io.regionstore.protocol.ColumnSelector;
 import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.ScanRequest;
+import io.regionstore.protocol.ScanResponse;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
@@ -45,6 +48,33 @@ class ReadTest extends SimulatedClientTest {
         .forEach(rows::addAll);
     assertThat(listKeys(rows)).isEqualTo(expectedKeys);
     assertThat(await(table.countRows(scan))).isEqualTo(expectedKeys.size());
+  }
+
+  @Test
+  void waitsForRateLimitWhoseDelayExceedsOperationTimeout() {
+    writeRows(20);
+    startClient(OPTIONS.withOperationTimeout(Duration.ofSeconds(1)));
+    PageReader reader = table.newPageReader(Scan.ALL);
+    await(reader.readPage());
+    var requestCount = new AtomicInteger();
+    firstServer.serve(
+        DataMethods.SCAN,
+        _ -> {
+          requestCount.incrementAndGet();
+          return ScanResponse.newBuilder()
+              .setRejection(
+                  Rejection.newBuilder()
+                      .setReason(Rejection.Reason.OVERLOADED)
+                      .setIsRateLimited(true)
+                      .setRetryDelayMicros(1_000_000))
+              .build();
+        });
+
+    var page = reader.readPage();
+    runForMillis(5_000);
+
+    assertThat(page).isNotDone();
+    assertThat(requestCount).hasValueBetween(3, 10);
   }
 
   @Test

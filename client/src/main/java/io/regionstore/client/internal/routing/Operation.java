@@ -84,6 +84,11 @@ public abstract class Operation {
     return false;
   }
 
+  /** Returns whether the operation starts again if it times out while it waits for a rate limit. */
+  public boolean outlastsRateLimit() {
+    return false;
+  }
+
   /** Reports the final failure. Only {@link TableRouter} calls it, at most once. */
   public abstract void reportFailure(RegionStoreException failure);
 

@@ -39,9 +39,14 @@ public final class RetryPolicy {
    * for a rate limit without an effect, and its caller's deadline was not what ended it.
    */
   public boolean hasTimedOutAtRateLimit(Operation operation) {
-    Duration timeout = context.options.operationTimeout();
     return operation.hasExpiredInBacklog
         && wasRateLimitedSince(operation.startNanos)
+        && mayRestartAtRateLimit(operation);
+  }
+
+  private boolean mayRestartAtRateLimit(Operation operation) {
+    Duration timeout = context.options.operationTimeout();
+    return operation.outlastsRateLimit()
         && operation.scope.limitTimeout(timeout, operation.startNanos).equals(timeout);
   }
 
@@ -193,12 +198,16 @@ public final class RetryPolicy {
     return Duration.ofNanos(1000 * Integer.toUnsignedLong(rejection.getRetryDelayMicros()));
   }
 
-  /** A refusal must reach a gateway's client before that client's own deadline passes. */
+  /**
+   * A refusal must reach a gateway's client before that client's own deadline passes. A restart
+   * would instead skip the delay.
+   */
   private boolean isRetryTooLate(Operation operation, Duration delay) {
     long marginNanos =
         RetryTiming.getTargetLatencyNanos(operation.deadlineNanos - operation.startNanos);
     return !operation.isFinished
         && !operation.mayHaveTakenEffect()
+        && !mayRestartAtRateLimit(operation)
         && context.timing.getElapsedNanos(operation.deadlineNanos) + delay.toNanos() + marginNanos
             >= 0;
   }

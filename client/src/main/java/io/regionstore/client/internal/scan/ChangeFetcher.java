@@ -138,6 +138,11 @@ public final class ChangeFetcher {
     }
 
     @Override
+    public boolean outlastsRateLimit() {
+      return true;
+    }
+
+    @Override
     public void reportFailure(RegionStoreException failure) {
       // The size of a page is fixed, so the debt of the previous one can outlast the timeout.
       if (router.retryPolicy.hasTimedOutAtRateLimit(this)) {

@@ -288,9 +288,14 @@ public final class ScanCursor {
     }
 
     @Override
+    public boolean outlastsRateLimit() {
+      return pageSchema != null;
+    }
+
+    @Override
     public void reportFailure(RegionStoreException failure) {
       // The debt of the previous page can outlast the timeout if that page had a large row.
-      if (pageSchema != null && router.retryPolicy.hasTimedOutAtRateLimit(this)) {
+      if (router.retryPolicy.hasTimedOutAtRateLimit(this)) {
         router.start(new PageRead(consumer, result));
       } else {
         result.completeExceptionally(failure);

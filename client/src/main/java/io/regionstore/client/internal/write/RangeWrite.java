@@ -140,8 +140,13 @@ abstract class RangeWrite {
     }
 
     @Override
+    public boolean outlastsRateLimit() {
+      return isLoad();
+    }
+
+    @Override
     public void reportFailure(RegionStoreException operationFailure) {
-      if (router.retryPolicy.hasTimedOutAtRateLimit(this) && isLoad()) {
+      if (router.retryPolicy.hasTimedOutAtRateLimit(this)) {
         pendingRanges.addFirst(range);
       } else if (!(failure instanceof OutcomeUnknownException)) {
         failure = operationFailure;
