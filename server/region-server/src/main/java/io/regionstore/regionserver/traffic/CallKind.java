@@ -7,6 +7,10 @@ enum CallKind {
   LARGE_WRITE,
   /** It has no debt, because its tokens are saved before it runs. */
   LOAD,
+  /**
+   * No call has this kind. Its account saves for the largest waiting load, apart from the others.
+   */
+  LARGEST_LOAD,
   GET,
   SCAN,
   AGGREGATE,

@@ -1,5 +1,6 @@
 package io.regionstore.regionserver.traffic;
 
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
 
@@ -13,6 +14,9 @@ import java.util.Map;
  */
 final class TokenBucket {
   private static final double NANOS_PER_SECOND = 1e9;
+
+  /** A waiting load is attempted about once a second. */
+  private static final long LOAD_ABANDONMENT_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** It receives tokens until its balance reaches its target. */
   private static final class Account {
@@ -32,11 +36,13 @@ final class TokenBucket {
   private double share = 1;
   private double balance;
   private long refillNanos;
+  private long largestLoadNanos;
   private double usedTokens;
   private boolean wasExhausted;
 
   TokenBucket(long nowNanos) {
     refillNanos = nowNanos;
+    largestLoadNanos = nowNanos;
   }
 
   /** A change forgives the debt, which could take hours to repay at a lower rate. */
@@ -94,7 +100,14 @@ final class TokenBucket {
       return 0;
     }
     refillTokens(nowNanos);
-    Account account = getAccount(CallKind.LOAD);
+    if (nowNanos - largestLoadNanos > LOAD_ABANDONMENT_NANOS) {
+      getAccount(CallKind.LARGEST_LOAD).targetBalance = 0;
+    }
+    CallKind kind = selectLoadKind(tokenCount);
+    if (kind == CallKind.LARGEST_LOAD) {
+      largestLoadNanos = nowNanos;
+    }
+    Account account = getAccount(kind);
     double unsavedCount = Math.max(0, (double) tokenCount - account.balance);
     double missingCount = unsavedCount - balance;
     if (missingCount > 0) {
@@ -112,7 +125,7 @@ final class TokenBucket {
   /** Keeps the tokens of a load that has not run for its retry. */
   synchronized void refundSavedTokens(long tokenCount) {
     if (limitPerSecond != 0) {
-      getAccount(CallKind.LOAD).balance += (double) tokenCount;
+      getAccount(selectLoadKind(tokenCount)).balance += (double) tokenCount;
       usedTokens -= (double) tokenCount;
     }
   }
@@ -131,6 +144,13 @@ final class TokenBucket {
     refillTokens(nowNanos);
     wasExhausted = balance <= 0 || countDeficits() > 0;
     return demand;
+  }
+
+  /** In one account, smaller loads would take the tokens before they suffice for a larger one. */
+  private CallKind selectLoadKind(long tokenCount) {
+    return (double) tokenCount < getAccount(CallKind.LARGEST_LOAD).targetBalance
+        ? CallKind.LOAD
+        : CallKind.LARGEST_LOAD;
   }
 
   private double getRate() {
