@@ -50,6 +50,9 @@ final class ReadChangeStreamCall {
   private static final int MAX_PAGE_COUNT = 2;
   private static final Duration DEFAULT_HEARTBEAT_INTERVAL = Duration.ofSeconds(5);
 
+  /** Bounds the rate of heartbeats that repeat one token. */
+  private static final Duration MIN_WAITING_HEARTBEAT_DELAY = Duration.ofSeconds(1);
+
   private final ReadResources resources;
   private final ServerCallStreamObserver<ReadChangeStreamResponse> observer;
   private final ChangePageMemory memory;
@@ -71,6 +74,7 @@ final class ReadChangeStreamCall {
   private ChangeToken token;
 
   private EventLoop.@Nullable ScheduledTask stallCheck;
+  private EventLoop.ScheduledTask waitingHeartbeat = () -> {};
   private long lastHeartbeatNanos;
   private long nextRegionCountNanos;
   private boolean hasTooManyRegions;
@@ -254,15 +258,29 @@ final class ReadChangeStreamCall {
       countRegions();
     } else {
       isReading = true;
-      if (nowNanos - lastHeartbeatNanos >= heartbeatIntervalNanos) {
-        lastHeartbeatNanos = nowNanos;
-        observer.onNext(ChangeStreamMessages.encodeHeartbeat(token));
-      }
+      sendHeartbeatsUntilPages();
       resources
           .loop()
           .schedule(
               hasBacklog ? Duration.ZERO : ChangePageReader.computePollDelay(nowNanos),
               this::acquireMemory);
+    }
+  }
+
+  /** A read can wait for memory, a rate limit or a region for longer than the caller's watchdog. */
+  private void sendHeartbeatsUntilPages() {
+    long nowNanos = resources.loop().getMonotonicNanos();
+    if (nowNanos - lastHeartbeatNanos >= heartbeatIntervalNanos && observer.isReady()) {
+      lastHeartbeatNanos = nowNanos;
+      observer.onNext(ChangeStreamMessages.encodeHeartbeat(token));
+    }
+    long delayNanos =
+        Math.max(
+            MIN_WAITING_HEARTBEAT_DELAY.toNanos(),
+            heartbeatIntervalNanos - (nowNanos - lastHeartbeatNanos));
+    if (!isClosed) {
+      waitingHeartbeat =
+          resources.loop().schedule(Duration.ofNanos(delayNanos), this::sendHeartbeatsUntilPages);
     }
   }
 
@@ -301,6 +319,7 @@ final class ReadChangeStreamCall {
     if (isClosed) {
       return;
     }
+    waitingHeartbeat.cancel();
     hasBacklog =
         pages.stream().anyMatch(page -> page.hasBacklog() || page.findRemainder().isPresent());
     for (ChangeStreamPage page : pages) {
@@ -373,6 +392,7 @@ final class ReadChangeStreamCall {
     unsentMessage = null;
     decodeFirstPage();
     cancelStallCheck();
+    waitingHeartbeat.cancel();
     memory.releaseAll();
   }
 }

@@ -11,16 +11,21 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.regionstore.client.ChangeToken;
+import io.regionstore.client.OperatorClient;
 import io.regionstore.client.Retention;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Table;
 import io.regionstore.client.TableDefinition;
+import io.regionstore.protocol.LimitSubject;
+import io.regionstore.protocol.OperatorMethods;
+import io.regionstore.protocol.RateLimit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -102,6 +107,33 @@ class ChangeStreamCallTest {
         .map(DataChange::getDone)
         .containsOnlyOnce(true)
         .endsWith(true);
+  }
+
+  @Test
+  void sendsHeartbeatsWhileReadWaitsForRateLimit() {
+    Table table = createTable("limited", List.of());
+    table.put("a", "f", "q", "v".repeat(500_000));
+    ReadChangeStreamRequest.Builder request = createRequest("limited");
+    request.getHeartbeatDurationBuilder().setSeconds(1);
+    OperatorClient.fromClient(GATEWAY.getClient())
+        .writeToAnyServer(
+            OperatorMethods.CHANGE_RATE_LIMIT,
+            RateLimit.newBuilder()
+                .setSubject(LimitSubject.newBuilder().setName("limited"))
+                .setBytesPerSecond(100)
+                .build());
+
+    try (Context.CancellableContext context = Context.current().withCancellation()) {
+      context.run(
+          () -> {
+            // The debt of the first page lasts for over an hour.
+            Iterator<ReadChangeStreamResponse> responses =
+                GATEWAY.createStub().readChangeStream(request.build());
+            assertThat(Stream.generate(responses::next).limit(4))
+                .filteredOn(ReadChangeStreamResponse::hasHeartbeat)
+                .hasSizeGreaterThanOrEqualTo(3);
+          });
+    }
   }
 
   private static Table createTable(String name, List<String> splitKeys) {
