@@ -11,7 +11,7 @@ A pause or resume wakes the consumer, so the commit of a revocation throws. Conn
 `RebalanceGuard` requests a commit at every revocation, and at each assignment until the next `put`. A `preCommit` before that `put` shows that a poll has failed. The task then commits nothing, and the `put` rewinds each partition to its committable offset.
 The rewind waits for the `put` because only that proves that Connect has thrown its stored exception. Connect takes a rewind for a commit, which is why it goes to the committable offset and not to the delivered one.
 
-If a second wake-up makes Connect skip `open` after a revocation, nobody knows where the partition began. Its first record then fails the task, and a restart continues at the committed offset.
+If a wake-up makes Connect skip `open` after a revocation, the task [rewinds to the committed offset](sink-fails-after-interrupted-assignment.md).
 
 ## Failed attempts
 
@@ -30,8 +30,8 @@ With the rewind, both scripts pass. 68 task restarts with pauses under `group.pr
 
 An idle task polls every 50 ms instead of once per commit interval, and each revocation adds a commit. The throughput was not measured again.
 
-The third tester's script pauses the connector about eight times a second while tasks restart. In one run of 90 s per group protocol, no record was lost in 144 to 148 restarts. No task failed with the cooperative protocol, 27 with the eager one, and 125 with `group.protocol=consumer`. Some of the last were in Kafka's own `clearOffsets`, which had failed 98 in the tester's run.
+Before that rewind, such a partition failed the task. The third tester's script pauses the connector about eight times a second while tasks restart. In one run of 90 s per group protocol, no record was lost in 144 to 148 restarts. No task failed with the cooperative protocol, 27 with the eager one, and 125 with `group.protocol=consumer`. Some of the last were in Kafka's own `clearOffsets`, which had failed 98 in the tester's run.
 
 ## Tests
 
-`SinkTaskTest#rewindsAssignedPartitionsIfNoPutFollowsRevocation`, `#rewindsNoPartitionIfPutFollowsRevocation`, `#failsIfRecordsFollowRevocationAndInterruptedAssignment` and `#resumesReassignedPartitionAfterBufferDrainsDuringRebalance`.
+`SinkTaskTest#rewindsAssignedPartitionsIfNoPutFollowsRevocation`, `#rewindsNoPartitionIfPutFollowsRevocation` and `#resumesReassignedPartitionAfterBufferDrainsDuringRebalance`.

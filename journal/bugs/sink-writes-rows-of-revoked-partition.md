@@ -12,14 +12,27 @@ A revocation cancels the unacknowledged rows, and returns once each has an outco
 
 Ordering records by their offset within the millisecond was rejected: the offset modulo 1,000 wraps, a table with millisecond timestamps has no room for it, and a redelivery after the upgrade would add a version.
 
+## A paused worker
+
+A worker that is paused beyond its session gets no revocation before it resumes. It then wrote the records that it had polled, and retried its buffer. With two real workers and a session of 6 s, 150 and 635 of 2,000 keys kept their earlier record under a rate limit, and 500 with a backlog. A pause during an outage of the cluster showed nothing in one run.
+
+`OwnershipGuard` notices an interval of 3 s between Connect's calls of the task, by the monotonic or the wall clock. The client asks it just before it encodes each request, so queued rows and retries stop too. The task then commits the offsets before its unwritten records, which the broker accepts only from a member of the group, and resends after that. No key kept an earlier record in 4 runs with a rate limit or a backlog, two under each group protocol.
+
+These were rejected, and not built:
+
+- A check in `put` alone misses the rows that the client has queued.
+- A poll proves no membership, because the consumer returns fetched records until a heartbeat has failed.
+- A commit every few seconds, as a lease, would stop the writes whenever the group's coordinator is unavailable.
+- A conditional write with the record's offset needs a further cell in each row, and a round trip per row.
+
 ## What remains
 
-A worker that is paused beyond its session timeout writes the records that it has already polled when it resumes. Nothing in the store can tell that it has lost the partition.
+The pause can begin between that check and the write to the socket. A worker that runs, but reaches no broker for a whole session, also goes on retrying its buffer. Only a fencing token that the servers check would close those, and the store has none for clients.
 
 ## Cost
 
-A rebalance waits for attempts at an unresponsive server, for at most the operation timeout.
+A rebalance waits for attempts at an unresponsive server, for at most the operation timeout. After an interval of 3 s, the writes wait for one commit, and so for the broker. Each attempt of a row reads both clocks twice. The throughput was not measured again.
 
 ## Tests
 
-`SinkTaskTest#writesNoRowAfterRevocation`.
+`SinkTaskTest#writesNoRowAfterRevocation`, `#keepsLaterRecordOfNextOwnerAfterPauseOfWorker`, `#retriesNoRowAfterPauseOfWorker` and `#writesAfterPauseOnceBrokerHasConfirmedMembership`. `#keepsLaterRecordOfNextOwnerAfterPauseBetweenLastCheckAndSend` is an expected failure.

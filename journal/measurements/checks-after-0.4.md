@@ -39,12 +39,7 @@ These come from reading the code. None was reproduced.
 ### Clients and the gateway
 
 - A gateway of 0.4.0 rejected a query within 31 bytes of the limit that a newer one had prepared.
-- `changes` also deletes its new token file if a token expires before the first catch-up, so a supervisor with a relative `--start-time` continues past the gap after one error.
-- Spark's writes are bound to no table id.
-- A Kafka transformation such as `Cast` to a string hides a changed number from the sink. The sink also rejects a real `-1` beside an unmapped `18446744073709551615`.
-- A change reader can refuse a valid token if it and one region server both have the schema from before a master's restart.
-- Under a byte limit, a large get delays small ones, and a steady stream of small loads may starve a large one.
-- A change stream sends no heartbeat through the gateway while it waits for memory or a limit.
+- Under a byte limit, a large get delays small ones.
 - A client with any right can hold the gateway's memory pools over many connections.
 
 ## Leads that were no bugs

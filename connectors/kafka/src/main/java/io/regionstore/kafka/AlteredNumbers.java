@@ -30,7 +30,7 @@ final class AlteredNumbers {
   /** The digits that identify any double. */
   private static final int MAX_DOUBLE_PRECISION = 17;
 
-  private final Map<Number, String> literalsByConvertedValue = new HashMap<>();
+  private final Map<Object, String> literalsByConvertedValue = new HashMap<>();
 
   /**
    * The literals that are either exact decimals, or doubles whose printer has not rounded the last
@@ -38,7 +38,10 @@ final class AlteredNumbers {
    */
   private final Map<Double, BigDecimal> decimalsByConvertedValue = new HashMap<>();
 
-  AlteredNumbers(SinkRecord record) {
+  private final StoredPaths storedPaths;
+
+  AlteredNumbers(SinkRecord record, StoredPaths storedPaths) {
+    this.storedPaths = storedPaths;
     ConsumedRecords.findConsumedRecord(record)
         .filter(
             consumed ->
@@ -46,10 +49,22 @@ final class AlteredNumbers {
         .ifPresent(
             consumed -> {
               var decimalLiterals = new ArrayList<String>();
-              addLiterals(consumed.key(), decimalLiterals);
-              addLiterals(consumed.value(), decimalLiterals);
+              addLiterals(RecordField.KEY, consumed.key(), decimalLiterals);
+              addLiterals(RecordField.VALUE, consumed.value(), decimalLiterals);
               decimalLiterals.forEach(this::markIfAmbiguous);
+              if (storedPaths.hasTransformation()) {
+                Map.copyOf(literalsByConvertedValue).forEach(this::addCastValues);
+              }
             });
+  }
+
+  /** Adds what Kafka's transformation {@code Cast} makes of an altered number. */
+  private void addCastValues(Object converted, String literal) {
+    literalsByConvertedValue.put(converted.toString(), literal);
+    if (converted instanceof Long integer) {
+      literalsByConvertedValue.put(integer.doubleValue(), literal);
+      literalsByConvertedValue.put(integer.floatValue(), literal);
+    }
   }
 
   /** A double does not tell from which of two different literals it was converted. */
@@ -66,10 +81,11 @@ final class AlteredNumbers {
     if (literalsByConvertedValue.isEmpty()) {
       return;
     }
-    if (value instanceof Number number && literalsByConvertedValue.containsKey(number)) {
+    if ((value instanceof Number || value instanceof String)
+        && literalsByConvertedValue.containsKey(value)) {
       throw new DataException(
           "the converter has changed the number %s to %s. Send it as a JSON string, or store the whole value with ByteArrayConverter"
-              .formatted(literalsByConvertedValue.get(number), number));
+              .formatted(literalsByConvertedValue.get(value), value));
     } else if (value instanceof Map<?, ?> map) {
       checkValue(map.values());
     } else if (value instanceof Collection<?> elements) {
@@ -98,12 +114,15 @@ final class AlteredNumbers {
     literalsByConvertedValue.put(converted, literal);
   }
 
-  private void addLiterals(byte @Nullable [] bytes, List<String> decimalLiterals) {
+  private void addLiterals(String root, byte @Nullable [] bytes, List<String> decimalLiterals) {
     if (bytes == null) {
       return;
     }
     try (JsonParser parser = JSON.createParser(bytes)) {
       for (JsonToken token; (token = parser.nextToken()) != null; ) {
+        if (!token.isNumeric() || !storedPaths.containsPosition(root, parser.getParsingContext())) {
+          continue;
+        }
         if (token == JsonToken.VALUE_NUMBER_INT
             && parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
           literalsByConvertedValue.put(parser.getBigIntegerValue().longValue(), parser.getText());

@@ -1,14 +1,17 @@
 package io.regionstore.kafka;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTaskContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Commits no offset past records that Connect has discarded.
@@ -28,6 +31,7 @@ final class RebalanceGuard {
   }
 
   private final SinkTaskContext context;
+  private final @Nullable WorkerConsumer consumer;
 
   /** The assigned partitions whose delivered offset Connect knows. */
   private final Set<TopicPartition> openPartitions = new HashSet<>();
@@ -40,7 +44,8 @@ final class RebalanceGuard {
 
   private State state = State.STABLE;
 
-  RebalanceGuard(SinkTaskContext context) {
+  RebalanceGuard(SinkTaskContext context, @Nullable WorkerConsumer consumer) {
+    this.consumer = consumer;
     this.context = context;
   }
 
@@ -60,23 +65,59 @@ final class RebalanceGuard {
     context.requestCommit();
   }
 
-  /** Throws {@link ConnectException} if records before {@code records} may be irrecoverable. */
-  void handlePut(Collection<SinkRecord> records) {
+  /** Returns those of {@code records} that Connect will not deliver again after a rewind. */
+  List<SinkRecord> handlePut(Collection<SinkRecord> records) {
     if (state == State.AWAITING_PUT) {
       unverifiedPartitions.addAll(context.assignment());
       unverifiedPartitions.removeAll(openPartitions);
     }
-    state = rewindOffsets.isEmpty() ? State.STABLE : State.AWAITING_REWIND;
-    context.offset(Map.copyOf(rewindOffsets));
-    rewindOffsets.clear();
+    var skippedPartitions = new HashSet<>(unverifiedPartitions);
+    if (consumer != null && !unverifiedPartitions.isEmpty()) {
+      rewindUnverifiedPartitions(consumer);
+    }
+    var acceptedRecords = new ArrayList<SinkRecord>(records.size());
     for (SinkRecord record : records) {
       var partition = new TopicPartition(record.originalTopic(), record.originalKafkaPartition());
-      if (unverifiedPartitions.contains(partition)) {
-        throw new ConnectException(
-            "a pause or resume has interrupted the assignment of %s, so Connect may have skipped records before offset %d. Restart the task, which continues at the committed offset"
-                .formatted(partition, record.originalKafkaOffset()));
+      if (skippedPartitions.contains(partition)) {
+        checkHasConsumer(partition, record);
+      } else if (!openPartitions.contains(partition)) {
+        // Connect commits a partition only after an open or a rewind.
+        rewindOffsets.putIfAbsent(partition, record.originalKafkaOffset());
+      } else if (!rewindOffsets.containsKey(partition)) {
+        acceptedRecords.add(record);
       }
-      openPartitions.add(partition);
+    }
+    state = rewindOffsets.isEmpty() ? State.STABLE : State.AWAITING_REWIND;
+    openPartitions.addAll(rewindOffsets.keySet());
+    context.offset(Map.copyOf(rewindOffsets));
+    rewindOffsets.clear();
+    return acceptedRecords;
+  }
+
+  boolean hasUnverifiedPartition() {
+    return !unverifiedPartitions.isEmpty();
+  }
+
+  /** Returns them to where a restarted task would begin. The next call repeats a failed request. */
+  private void rewindUnverifiedPartitions(WorkerConsumer consumer) {
+    // Connect also skips close for a partition that has delivered nothing.
+    unverifiedPartitions.retainAll(context.assignment());
+    consumer
+        .fetchCommittedOffsets(Set.copyOf(unverifiedPartitions))
+        .ifPresent(
+            committedOffsets -> {
+              rewindOffsets.putAll(committedOffsets);
+              unverifiedPartitions.removeAll(committedOffsets.keySet());
+              unverifiedPartitions.forEach(consumer::resetPosition);
+              unverifiedPartitions.clear();
+            });
+  }
+
+  private void checkHasConsumer(TopicPartition partition, SinkRecord record) {
+    if (consumer == null) {
+      throw new ConnectException(
+          "a pause or resume has interrupted the assignment of %s, so Connect may have skipped records before offset %d. Restart the task, which continues at the committed offset"
+              .formatted(partition, record.originalKafkaOffset()));
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.connect.data.Field;
 import org.apache.kafka.connect.data.SchemaAndValue;
@@ -29,6 +30,7 @@ final class RecordMapper {
   private final List<RecordField> keyFields;
   private final TimestampField timestampField;
   private final List<ColumnMapping> columns;
+  private final StoredPaths storedPaths;
 
   /** The fields that become no cell if {@link #columns} is empty. */
   private final Set<String> excludedNames;
@@ -38,6 +40,13 @@ final class RecordMapper {
     keyFields = parseKeyFields(config);
     timestampField = new TimestampField(config);
     columns = ColumnMapping.parseList(config);
+    Stream<RecordField> cellFields =
+        columns.isEmpty()
+            ? Stream.of(new RecordField(RecordField.VALUE))
+            : columns.stream().map(ColumnMapping::field);
+    storedPaths =
+        StoredPaths.fromFields(
+            Stream.concat(keyFields.stream(), cellFields), config.hasTransformation());
     excludedNames = new HashSet<>(config.getList(SinkConfig.KEY_FIELDS));
     excludedNames.add(config.getString(SinkConfig.TIMESTAMP_FIELD));
   }
@@ -56,7 +65,7 @@ final class RecordMapper {
       throw new DataException(
           "the record's value is null. To skip tombstones, use the transformation Filter with the predicate RecordIsTombstone");
     }
-    var alteredNumbers = new AlteredNumbers(record);
+    var alteredNumbers = new AlteredNumbers(record, storedPaths);
     keyFields.forEach(field -> alteredNumbers.checkValue(field.findValue(record).value()));
     var mutation = RowMutation.create(createKey(record, alteredNumbers));
     long timestampMicros = timestampField.extractMicros(record);

@@ -3,11 +3,14 @@ package io.regionstore.kafka;
 import static java.util.Objects.requireNonNull;
 
 import io.regionstore.client.InvalidRequestException;
+import io.regionstore.client.OperatorClient;
 import io.regionstore.client.RegionStoreClient;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -29,14 +32,15 @@ public final class RegionStoreSinkTask extends SinkTask {
   /** Below Connect's default timeouts of 5 s for a commit and for the shutdown of a task. */
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(2);
 
-  private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
-
   private record Session(
       RegionStoreClient client,
       RecordMapper mapper,
       WriteBuffer buffer,
       DeadLetters deadLetters,
       RebalanceGuard rebalances,
+      OwnershipGuard ownership,
+      PollLimiter polls,
+      @Nullable WorkerConsumer consumer,
       long maxBufferBytes) {}
 
   private @Nullable Session session;
@@ -53,7 +57,13 @@ public final class RegionStoreSinkTask extends SinkTask {
     var config = new SinkConfig(properties);
     var mapper = new RecordMapper(config);
     var client = RegionStoreClient.connect(config.createClientOptions());
-    var buffer = new WriteBuffer(client.getTable(config.getString(SinkConfig.TABLE)));
+    WorkerConsumer consumer = WorkerConsumer.findConsumer(context);
+    var ownership = new OwnershipGuard();
+    var buffer =
+        new WriteBuffer(
+            OperatorClient.fromClient(client),
+            config.getString(SinkConfig.TABLE),
+            () -> consumer != null && ownership.isUnconfirmed());
     var deadLetters =
         new DeadLetters(
             context.errantRecordReporter(),
@@ -64,7 +74,10 @@ public final class RegionStoreSinkTask extends SinkTask {
             mapper,
             buffer,
             deadLetters,
-            new RebalanceGuard(context),
+            new RebalanceGuard(context, consumer),
+            ownership,
+            new PollLimiter(context, consumer),
+            consumer,
             config.getLong(SinkConfig.BUFFER_BYTES));
     limitNextPoll();
   }
@@ -78,15 +91,17 @@ public final class RegionStoreSinkTask extends SinkTask {
   public void put(Collection<SinkRecord> records) {
     Session session = requireNonNull(this.session);
     WriteBuffer buffer = session.buffer;
-    session.rebalances.handlePut(records);
-    for (SinkRecord record : records) {
+    session.polls.cancelWakeUp();
+    List<SinkRecord> acceptedRecords = session.rebalances.handlePut(records);
+    session.ownership.confirmIfNeeded(() -> tryCommitBefore(acceptedRecords));
+    for (SinkRecord record : acceptedRecords) {
       try {
         buffer.addRow(record, session.mapper.createMutation(record));
       } catch (DataException | InvalidRequestException invalid) {
         session.deadLetters.reportRecord(record, invalid);
       }
     }
-    if (!records.isEmpty()) {
+    if (!acceptedRecords.isEmpty()) {
       buffer.startFlush();
     }
     buffer.awaitAcknowledgements(session.maxBufferBytes, CAPACITY_TIMEOUT);
@@ -107,10 +122,10 @@ public final class RegionStoreSinkTask extends SinkTask {
   public Map<TopicPartition, OffsetAndMetadata> preCommit(
       Map<TopicPartition, OffsetAndMetadata> deliveredOffsets) {
     Session session = requireNonNull(this.session);
-    WriteBuffer buffer = session.buffer;
-    buffer.awaitAcknowledgements(0, COMMIT_TIMEOUT);
-    Map<TopicPartition, Long> pendingOffsets = buffer.findPendingOffsets();
-    session.deadLetters.mergePendingOffsets(pendingOffsets);
+    session.polls.cancelWakeUp();
+    session.ownership.recordActivity();
+    session.buffer.awaitAcknowledgements(0, COMMIT_TIMEOUT);
+    Map<TopicPartition, Long> pendingOffsets = findPendingOffsets();
     limitNextPoll();
     var committableOffsets = new HashMap<TopicPartition, Long>();
     deliveredOffsets.forEach(
@@ -119,17 +134,13 @@ public final class RegionStoreSinkTask extends SinkTask {
                 partition,
                 Math.min(
                     delivered.offset(), pendingOffsets.getOrDefault(partition, Long.MAX_VALUE))));
-    var offsets = new HashMap<TopicPartition, OffsetAndMetadata>();
-    session
-        .rebalances
-        .filterOffsets(committableOffsets)
-        .forEach((partition, offset) -> offsets.put(partition, new OffsetAndMetadata(offset)));
-    return offsets;
+    return filterOffsets(committableOffsets);
   }
 
   @Override
   public void close(Collection<TopicPartition> partitions) {
     Session session = requireNonNull(this.session);
+    session.polls.cancelWakeUp();
     Set<TopicPartition> revokedPartitions = Set.copyOf(partitions);
     session.rebalances.handleClose(revokedPartitions);
     session.buffer.revokePartitions(revokedPartitions);
@@ -139,8 +150,44 @@ public final class RegionStoreSinkTask extends SinkTask {
   @Override
   public void stop() {
     if (session != null) {
+      session.polls.close();
       session.client.close();
     }
+  }
+
+  /** Returns whether the broker has accepted a commit of what precedes the unwritten records. */
+  private boolean tryCommitBefore(List<SinkRecord> records) {
+    WorkerConsumer consumer = requireNonNull(session).consumer;
+    if (consumer == null) {
+      return true;
+    }
+    Map<TopicPartition, Long> pendingOffsets = findPendingOffsets();
+    for (SinkRecord record : records) {
+      pendingOffsets.merge(
+          new TopicPartition(record.originalTopic(), record.originalKafkaPartition()),
+          record.originalKafkaOffset(),
+          Math::min);
+    }
+    Map<TopicPartition, OffsetAndMetadata> offsets = filterOffsets(pendingOffsets);
+    // The consumer sends no request for an empty commit.
+    return !offsets.isEmpty() && consumer.tryCommit(offsets);
+  }
+
+  private Map<TopicPartition, Long> findPendingOffsets() {
+    Session session = requireNonNull(this.session);
+    Map<TopicPartition, Long> pendingOffsets = session.buffer.findPendingOffsets();
+    session.deadLetters.mergePendingOffsets(pendingOffsets);
+    return pendingOffsets;
+  }
+
+  private Map<TopicPartition, OffsetAndMetadata> filterOffsets(
+      Map<TopicPartition, Long> committableOffsets) {
+    var offsets = new HashMap<TopicPartition, OffsetAndMetadata>();
+    requireNonNull(session)
+        .rebalances
+        .filterOffsets(committableOffsets)
+        .forEach((partition, offset) -> offsets.put(partition, new OffsetAndMetadata(offset)));
+    return offsets;
   }
 
   private void pausePartitions() {
@@ -162,8 +209,13 @@ public final class RegionStoreSinkTask extends SinkTask {
     }
   }
 
-  /** Connect calls {@link #put} after every poll, which otherwise lasts until the next commit. */
+  /** Only {@link #put} resends rows, resumes partitions and rewinds them. */
   private void limitNextPoll() {
-    context.timeout(POLL_TIMEOUT.toMillis());
+    Session session = requireNonNull(this.session);
+    session.ownership.recordActivity();
+    session.polls.limitNextPoll(
+        session.buffer.getSizeBytes() > 0
+            || !Collections.disjoint(pausedPartitions, context.assignment())
+            || session.rebalances.hasUnverifiedPartition());
   }
 }

@@ -115,6 +115,18 @@ final class SinkConfig extends AbstractConfig {
     return directory.isEmpty() ? null : Credential.load(Path.of(directory));
   }
 
+  /** Returns whether Connect may change a record after its conversion. A filter changes none. */
+  boolean hasTransformation() {
+    Map<String, Object> properties = originals();
+    var aliases =
+        (List<?>)
+            ConfigDef.parseType("transforms", properties.get("transforms"), ConfigDef.Type.LIST);
+    return aliases != null
+        && aliases.stream()
+            .map(alias -> properties.get("transforms." + alias + ".type"))
+            .anyMatch(type -> !"org.apache.kafka.connect.transforms.Filter".equals(type));
+  }
+
   ClientOptions createClientOptions() {
     return ClientOptions.forSeeds(getString(SEEDS))
         .withOperationTimeout(Duration.ofMillis(getInt(OPERATION_TIMEOUT)))

@@ -8,7 +8,6 @@ import io.regionstore.client.InvalidRequestException;
 import io.regionstore.client.OperatorClient;
 import io.regionstore.client.RegionStoreException;
 import io.regionstore.client.RowMutation;
-import io.regionstore.client.Table;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -19,6 +18,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -73,11 +73,15 @@ final class WriteBuffer {
   private long completedWriteCount;
   private long nextResendNanos = System.nanoTime();
 
-  WriteBuffer(Table table) {
+  /** An attempt that is due while {@code isSuspended} fails unsent, and its row is resent later. */
+  WriteBuffer(OperatorClient client, String tableName, BooleanSupplier isSuspended) {
     // The task bounds the rows. A blocked add would get its consumer evicted from the group.
     writer =
-        table.newBulkWriter(
-            Long.MAX_VALUE, failure -> failuresByWriteIndex.put(failure.index(), failure.cause()));
+        client.createBulkWriter(
+            tableName,
+            isSuspended,
+            Long.MAX_VALUE,
+            failure -> failuresByWriteIndex.put(failure.index(), failure.cause()));
   }
 
   long getSizeBytes() {

@@ -8,6 +8,7 @@ import io.regionstore.client.RowMutation;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.connect.data.Date;
 import org.apache.kafka.connect.data.Decimal;
@@ -92,7 +93,10 @@ class RecordMapperTest {
         "{'v':0.0e0}",
         "{'v':4.9E-324}",
         "{'v':'18446744073709551615'}",
-        "{'v':1,'unstored':18446744073709551615}"
+        "{'v':1,'unstored':18446744073709551615}",
+        "{'v':-1,'unstored':18446744073709551615}",
+        "{'v':[-1],'v2':{'v':18446744073709551615}}",
+        "{'v':0.3,'unstored':0.29999999999999998}"
       })
   void acceptsRecordWhoseStoredNumbersAreUnchanged(String json) {
     var mapper = new RecordMapper(createConfig(Map.of(SinkConfig.COLUMNS, "v")));
@@ -100,6 +104,59 @@ class RecordMapperTest {
     assertThat(mapper.createMutation(parseRecord(json.replace('\'', '"'))).getKey())
         .asString(UTF_8)
         .isEqualTo("van-7");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      a.b        | {"a":{"b":18446744073709551615}}
+      a.b        | {"a.b":18446744073709551615}
+      a          | {"a":[{"b":18446744073709551615}]}
+      $value.a=a | {"a":18446744073709551615}
+      $value=a   | 18446744073709551615
+      """)
+  void rejectsChangedNumberInMappedField(String columns, String json) {
+    var mapper = new RecordMapper(createConfig(Map.of(SinkConfig.COLUMNS, columns)));
+
+    assertThatThrownBy(() -> mapper.createMutation(parseRecord(json)))
+        .hasMessageContaining("the converter has changed the number");
+  }
+
+  @Test
+  void rejectsChangedNumberInPayloadOfEnvelope() {
+    var mapper = new RecordMapper(createConfig(Map.of(SinkConfig.COLUMNS, "v")));
+    SinkRecord record =
+        replaceField(
+            parseRecord("{\"schema\":null,\"payload\":{\"v\":18446744073709551615}}"), -1L);
+
+    assertThatThrownBy(() -> mapper.createMutation(record))
+        .hasMessageContaining("the converter has changed the number");
+  }
+
+  @Test
+  void rejectsChangedNumberThatTransformationHasRenamedOrCast() {
+    RecordMapper mapper = createMapperWithTransformation("Cast$Value");
+
+    for (Object value : List.of(-1L, "-1", -1.0, -1f)) {
+      SinkRecord record = replaceField(parseRecord("{\"sim\":18446744073709551615}"), value);
+      assertThatThrownBy(() -> mapper.createMutation(record))
+          .hasMessageContaining("the converter has changed the number");
+    }
+  }
+
+  @Test
+  void acceptsRealNumberBesideUnstoredOneAfterFilter() {
+    SinkRecord record = parseRecord("{\"v\":-1,\"sim\":18446744073709551615}");
+
+    assertThat(
+            createMapperWithTransformation("Filter")
+                .createMutation(record)
+                .takeSnapshot()
+                .packedMutations())
+        .asString(UTF_8)
+        .contains("-1");
   }
 
   @ParameterizedTest
@@ -242,6 +299,24 @@ class RecordMapperTest {
             createConfig(
                 Map.of(SinkConfig.TIMESTAMP_FIELD, "time", SinkConfig.TIMESTAMP_UNIT, unit)))
         .extractMicros(parseRecord("{\"time\":" + json + "}"));
+  }
+
+  private static RecordMapper createMapperWithTransformation(String type) {
+    return new RecordMapper(
+        createConfig(
+            Map.of(
+                SinkConfig.COLUMNS,
+                "v",
+                "transforms",
+                "first",
+                "transforms.first.type",
+                "org.apache.kafka.connect.transforms." + type)));
+  }
+
+  /** Returns {@code record} with {@code v} as its only field. */
+  private static SinkRecord replaceField(SinkRecord record, Object value) {
+    return record.newRecord(
+        "topic", 0, null, record.key(), null, Map.of("v", value), record.timestamp());
   }
 
   private static SinkRecord parseRecord(String json) {

@@ -23,11 +23,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.clients.consumer.CommitFailedException;
+import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.WakeupException;
 import org.apache.kafka.common.metrics.PluginMetrics;
 import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.runtime.WorkerSinkTaskContext;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTaskContext;
@@ -56,7 +62,8 @@ class SinkTaskTest {
   private Set<TopicPartition> assignedPartitions = Set.of(PARTITION);
   private final Map<TopicPartition, Long> rewindOffsets = new HashMap<>();
   private boolean isCommitRequested;
-  private boolean hasPollTimeout;
+  private volatile boolean hasPollTimeout;
+  private final FakeConsumer workerConsumer = new FakeConsumer();
   private ErrantRecordReporter reporter;
 
   @BeforeAll
@@ -136,26 +143,25 @@ class SinkTaskTest {
   }
 
   @Test
-  @Tag("expected-failure")
   void resumesPartitionsIfWakeUpEndsPollWithFullBuffer() throws IOException {
     properties.put(SinkConfig.BUFFER_BYTES, "1");
-    properties.put(SinkConfig.OPERATION_TIMEOUT, "120000");
-    startTask();
-    task.put(List.of(createRecord(PARTITION, 6, "connected", TIME_MILLIS, 1)));
-    await().pollInSameThread().until(() -> getCommittableOffset(7) == 7);
     cluster.stop();
     try {
+      startTaskWithConsumer();
       task.put(List.of(createRecord(PARTITION, 7, "woken", TIME_MILLIS, 1)));
+      assertThat(pausedPartitions).containsExactly(PARTITION);
       // The woken poll consumes the timeout, and Connect polls again without calling the task.
       hasPollTimeout = false;
+
+      await().until(() -> workerConsumer.wakeUpCount.get() > 0);
+      assertThat(hasPollTimeout).isTrue();
     } finally {
       cluster.start(new ClusterOptions());
     }
 
-    await().until(() -> client.getTable(NAME).get("woken#" + TIME_MILLIS).isPresent());
-
-    assertThat(pausedPartitions).containsExactly(PARTITION);
-    assertThat(hasPollTimeout).isFalse();
+    pollUntilCommittable(8);
+    task.put(List.of());
+    assertThat(pausedPartitions).isEmpty();
   }
 
   @Test
@@ -226,8 +232,67 @@ class SinkTaskTest {
   }
 
   @Test
-  @Tag("expected-failure")
-  void failsIfRecordsFollowRevocationAndInterruptedAssignment() {
+  void findsConsumerInContextOfWorker() {
+    assertThat(WorkerConsumer.findConsumer(new WorkerSinkTaskContext(workerConsumer, null, null)))
+        .isNotNull();
+  }
+
+  /** Connect skips {@code open} if a wake-up interrupts the assignment. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rewindsToCommittedOffsetAfterRevocationAndInterruptedAssignment(boolean isRequestWoken) {
+    startTaskWithConsumer();
+    workerConsumer.commitSync(Map.of(PARTITION, new OffsetAndMetadata(12)));
+    task.close(assignedPartitions);
+    if (isRequestWoken) {
+      workerConsumer.failure = new WakeupException();
+      task.put(List.of(createRecord(PARTITION, 19, "", TIME_MILLIS, 1)));
+      assertThat(workerConsumer.wakeUpCount).as("the wake-up for Connect").hasPositiveValue();
+      assertThat(task.preCommit(Map.of(PARTITION, new OffsetAndMetadata(20)))).isEmpty();
+      workerConsumer.failure = null;
+    }
+
+    // The record is invalid, so the task would fail if it handled it before the rewind.
+    task.put(List.of(createRecord(PARTITION, 20, "", TIME_MILLIS, 1)));
+
+    assertThat(rewindOffsets).isEqualTo(Map.of(PARTITION, 12L));
+    assertThat(task.preCommit(Map.of(PARTITION, new OffsetAndMetadata(21)))).isEmpty();
+    task.put(List.of(createRecord(PARTITION, 12, "rewound", TIME_MILLIS, 1)));
+    pollUntilCommittable(13);
+    assertThat(client.getTable(NAME).get("rewound#" + TIME_MILLIS)).isPresent();
+  }
+
+  @Test
+  void resetsPositionWithoutCommittedOffsetAfterRevocationAndInterruptedAssignment() {
+    startTaskWithConsumer();
+    task.close(assignedPartitions);
+
+    task.put(List.of(createRecord(PARTITION, 20, "after-gap", TIME_MILLIS, 1)));
+
+    assertThat(workerConsumer.position(PARTITION)).isEqualTo(Long.MAX_VALUE);
+    assertThat(rewindOffsets).isEmpty();
+    assertThat(task.preCommit(Map.of(PARTITION, new OffsetAndMetadata(21)))).isEmpty();
+    task.put(List.of(createRecord(PARTITION, 3, "first", TIME_MILLIS, 1)));
+    assertThat(rewindOffsets).isEqualTo(Map.of(PARTITION, 3L));
+  }
+
+  /** Connect ignores the task's offset of a partition that it has neither opened nor rewound. */
+  @Test
+  void rewindsToFirstRecordAfterInterruptedFirstAssignment() {
+    task.initialize(new TaskContext());
+    task.start(properties);
+    List<SinkRecord> records = List.of(createRecord(PARTITION, 5, "unopened", TIME_MILLIS, 1));
+
+    task.put(records);
+
+    assertThat(rewindOffsets).isEqualTo(Map.of(PARTITION, 5L));
+    task.put(records);
+    pollUntilCommittable(6);
+    assertThat(client.getTable(NAME).get("unopened#" + TIME_MILLIS)).isPresent();
+  }
+
+  @Test
+  void failsAfterRevocationAndInterruptedAssignmentIfContextHasNoConsumer() {
     startTask();
     task.close(assignedPartitions);
     task.put(List.of());
@@ -336,21 +401,89 @@ class SinkTaskTest {
   }
 
   @Test
-  @Tag("expected-failure")
-  void keepsLaterRecordOfNextOwnerAfterPauseOfWorker() {
-    String key = "paused#" + TIME_MILLIS;
-    startTask();
-    client
-        .getTable(NAME)
-        .mutate(RowMutation.create(key).setCell(Readings.FAMILY, "rpm", TIME_MILLIS * 1000, "2"));
+  void keepsLaterRecordOfNextOwnerAfterPauseOfWorker() throws InterruptedException {
+    startTaskWithConsumer();
+    Thread.sleep(OwnershipGuard.MAX_CALL_INTERVAL);
+    workerConsumer.failure = new CommitFailedException();
+    writeRowOfNextOwner("paused");
 
     // The worker resumes with a record that it had polled before it lost the partition.
     task.put(List.of(createRecord(PARTITION, 0, "paused", TIME_MILLIS, 1)));
-    await().pollInSameThread().until(() -> getCommittableOffset(1) == 1);
+    assertThat(getCommittableOffset(1)).isZero();
+    task.put(List.of());
+    task.close(assignedPartitions);
 
-    assertThat(client.getTable(NAME).get(key).orElseThrow().getCells())
-        .map(Cell::getValueAsString)
-        .containsExactly("1");
+    assertThat(getValues("paused")).containsExactly("2");
+  }
+
+  @Test
+  void retriesNoRowAfterPauseOfWorker() throws IOException, InterruptedException {
+    properties.put(SinkConfig.OPERATION_TIMEOUT, "120000");
+    startTaskWithConsumer();
+    task.put(List.of(createRecord(PARTITION, 0, "connected", TIME_MILLIS, 1)));
+    pollUntilCommittable(1);
+    cluster.stop();
+    try {
+      task.put(List.of(createRecord(PARTITION, 1, "retried", TIME_MILLIS, 1)));
+      Thread.sleep(OwnershipGuard.MAX_CALL_INTERVAL);
+    } finally {
+      cluster.start(new ClusterOptions());
+    }
+    workerConsumer.failure = new CommitFailedException();
+    writeRowOfNextOwner("retried");
+
+    task.put(List.of());
+
+    assertThat(getCommittableOffset(2)).isEqualTo(1);
+    assertThat(getValues("retried")).containsExactly("2");
+  }
+
+  @Test
+  void writesAfterPauseOnceBrokerHasConfirmedMembership() throws InterruptedException {
+    startTaskWithConsumer();
+    Thread.sleep(OwnershipGuard.MAX_CALL_INTERVAL);
+    workerConsumer.failure = new RebalanceInProgressException();
+    task.put(List.of(createRecord(PARTITION, 4, "confirmed", TIME_MILLIS, 1)));
+    assertThat(getCommittableOffset(5)).isEqualTo(4);
+
+    workerConsumer.failure = null;
+    pollUntilCommittable(5);
+
+    assertThat(workerConsumer.committed(assignedPartitions).get(PARTITION).offset()).isEqualTo(4);
+    assertThat(getValues("confirmed")).containsExactly("1");
+  }
+
+  /** The cancellation is the sink's last check of its ownership. */
+  @Test
+  @Tag("expected-failure")
+  void keepsLaterRecordOfNextOwnerAfterPauseBetweenLastCheckAndSend() {
+    var isPaused = new CompletableFuture<Void>();
+    var isResumed = new CompletableFuture<Void>();
+    try (var workerClient = RegionStoreClient.connect(cluster.createClientOptions())) {
+      var buffer =
+          new WriteBuffer(
+              OperatorClient.fromClient(workerClient),
+              NAME,
+              () -> {
+                if (StackWalker.getInstance()
+                    .walk(
+                        frames ->
+                            frames.anyMatch(
+                                frame -> frame.getMethodName().equals("retainLiveOperations")))) {
+                  isPaused.complete(null);
+                  isResumed.join();
+                }
+                return false;
+              });
+      SinkRecord record = createRecord(PARTITION, 0, "sent", TIME_MILLIS, 1);
+      buffer.addRow(record, new RecordMapper(new SinkConfig(properties)).createMutation(record));
+      buffer.startFlush();
+      await().until(isPaused::isDone);
+      writeRowOfNextOwner("sent");
+      isResumed.complete(null);
+
+      await().untilAsserted(() -> assertThat(getValues("sent")).containsExactly("1"));
+    }
   }
 
   @Test
@@ -440,6 +573,30 @@ class SinkTaskTest {
         .hasMessageContaining(expectedMessage);
   }
 
+  private static void writeRowOfNextOwner(String vehicle) {
+    client
+        .getTable(NAME)
+        .mutate(
+            RowMutation.create(vehicle + "#" + TIME_MILLIS)
+                .setCell(Readings.FAMILY, "rpm", TIME_MILLIS * 1000, "2"));
+  }
+
+  private static List<String> getValues(String vehicle) {
+    return client.getTable(NAME).get(vehicle + "#" + TIME_MILLIS).orElseThrow().getCells().stream()
+        .map(Cell::getValueAsString)
+        .toList();
+  }
+
+  private void pollUntilCommittable(long deliveredOffset) {
+    await()
+        .pollInSameThread()
+        .until(
+            () -> {
+              task.put(List.of());
+              return getCommittableOffset(deliveredOffset) == deliveredOffset;
+            });
+  }
+
   private long getCommittableOffset(long deliveredOffset) {
     return task.preCommit(Map.of(PARTITION, new OffsetAndMetadata(deliveredOffset)))
         .get(PARTITION)
@@ -460,13 +617,72 @@ class SinkTaskTest {
     startTask();
   }
 
+  private void startTaskWithConsumer() {
+    var context = new TaskContext();
+    context.consumer = workerConsumer;
+    workerConsumer.assign(assignedPartitions);
+    startTask(context);
+  }
+
   private void startTask() {
-    task.initialize(new TaskContext());
+    startTask(new TaskContext());
+  }
+
+  private void startTask(TaskContext context) {
+    task.initialize(context);
     task.start(properties);
     task.open(assignedPartitions);
   }
 
+  private static final class FakeConsumer extends MockConsumer<byte[], byte[]> {
+    final AtomicInteger wakeUpCount = new AtomicInteger();
+    private final Map<TopicPartition, OffsetAndMetadata> committedOffsets = new HashMap<>();
+
+    /** The outcome of every request. */
+    KafkaException failure;
+
+    FakeConsumer() {
+      super("earliest");
+    }
+
+    @Override
+    public synchronized void commitSync(Map<TopicPartition, OffsetAndMetadata> offsets) {
+      throwIfFailing();
+      committedOffsets.putAll(offsets);
+    }
+
+    @Override
+    public void commitSync(Map<TopicPartition, OffsetAndMetadata> offsets, Duration timeout) {
+      commitSync(offsets);
+    }
+
+    /** As a real consumer, it maps a partition without an offset to null. */
+    @Override
+    public synchronized Map<TopicPartition, OffsetAndMetadata> committed(
+        Set<TopicPartition> partitions) {
+      throwIfFailing();
+      var offsets = new HashMap<TopicPartition, OffsetAndMetadata>();
+      partitions.forEach(partition -> offsets.put(partition, committedOffsets.get(partition)));
+      return offsets;
+    }
+
+    @Override
+    public synchronized void wakeup() {
+      wakeUpCount.incrementAndGet();
+    }
+
+    private void throwIfFailing() {
+      if (failure != null) {
+        throw failure;
+      }
+    }
+  }
+
   private final class TaskContext implements SinkTaskContext {
+    /** The field of {@link WorkerSinkTaskContext}. */
+    @SuppressWarnings("UnusedVariable") // The task reads it by reflection.
+    FakeConsumer consumer;
+
     @Override
     public Map<String, String> configs() {
       return properties;
