@@ -86,24 +86,38 @@ record CsvHeader(
 
   /** Returns whether {@code fields} are this header again, as in concatenated files. */
   boolean isRepeatedBy(List<String> fields) {
-    for (int index = 0; index < Math.max(fields.size(), names.size()); index++) {
-      // The two may differ in their trailing delimiters.
-      String field = index < fields.size() ? fields.get(index) : "";
-      String name = index < names.size() ? names.get(index) : "";
-      if (!isSameName(field, name)
-          && !(field.isBlank() && name.equals(formatPositionalName(index)))) {
-        return false;
-      }
-    }
-    return true;
+    // The two may differ in their trailing delimiters.
+    return IntStream.range(0, Math.max(fields.size(), names.size()))
+        .allMatch(index -> hasNameAt(fields, index));
   }
 
-  /** Returns whether {@code fields} has the names of this header, but in another order. */
-  boolean isReorderedBy(List<String> fields) {
-    return fields.size() == names.size()
-        && names.stream()
-            .allMatch(name -> fields.stream().anyMatch(field -> isSameName(field, name)))
-        && !isRepeatedBy(fields);
+  /**
+   * Returns whether {@code fields} are another header, as of a concatenated file. They have all
+   * {@code keyNames} and at least two names of this one. Since values can equal names, the key
+   * names must keep their indexes, or most of the fields must be names.
+   */
+  boolean isReplacedBy(List<String> fields, List<String> keyNames) {
+    List<Integer> keyIndexes = keyNames.stream().map(names::indexOf).toList();
+    if (!keyIndexes.stream()
+            .allMatch(index -> hasNameAt(fields, index) || hasName(fields, names.get(index)))
+        || isRepeatedBy(fields)) {
+      return false;
+    }
+    long nameCount = names.stream().filter(name -> hasName(fields, name)).count();
+    return nameCount >= 2
+        && (keyIndexes.stream().allMatch(index -> hasNameAt(fields, index))
+            || 2 * nameCount > fields.stream().filter(field -> !field.isBlank()).count());
+  }
+
+  /** An unnamed column equals a blank or absent field. */
+  private boolean hasNameAt(List<String> fields, int index) {
+    String field = index < fields.size() ? fields.get(index) : "";
+    String name = index < names.size() ? names.get(index) : "";
+    return isSameName(field, name) || (field.isBlank() && name.equals(formatPositionalName(index)));
+  }
+
+  private static boolean hasName(List<String> fields, String name) {
+    return !name.isEmpty() && fields.stream().anyMatch(field -> isSameName(field, name));
   }
 
   /** Behind a byte order mark, the parser takes quotes for text. */

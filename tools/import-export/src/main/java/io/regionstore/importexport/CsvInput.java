@@ -236,9 +236,9 @@ final class CsvInput {
                   firstFieldCount,
                   getLineNumber(record)));
     }
-    if (header.isReorderedBy(record.getFields())) {
+    if (header.isReplacedBy(record.getFields(), listFieldNames(mapping))) {
       throw new IllegalArgumentException(
-          "line %d is a header with the columns in another order. Nothing from there on was imported: import that part as a file of its own"
+          "line %d is a header with the columns in another order, or with other columns. Nothing from there on was imported: import that part as a file of its own"
               .formatted(getLineNumber(record)));
     }
   }

@@ -112,6 +112,30 @@ class ImporterTest {
     assertThat(messages).hasSize(3).allMatch(message -> message.endsWith("it repeats the header"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "van,battery,speed",
+        "battery,van,speed",
+        "van,fuel,speed,",
+        "VAN,speed,battery",
+        "van,speed,battery,fuel",
+        "van,a,b,c,d,fuel"
+      })
+  void stopsAtHeaderWithOtherColumns(String header) {
+    assertThatThrownBy(() -> readColumns("van,speed,fuel\nv1,1,2\n" + header + "\nv2,3,4\n", "van"))
+        .hasMessageContaining("line 3 is a header");
+    assertThat(rows).containsExactly("v1 speed=1 fuel=2");
+  }
+
+  @Test
+  void acceptsValuesThatEqualColumnNames() throws IOException {
+    readColumns("van,kind,alert,speed\nv1,van,speed,80\nvan,car,none,7\n", "van");
+
+    assertThat(rows)
+        .containsExactly("v1 kind=van alert=speed speed=80", "van kind=car alert=none speed=7");
+  }
+
   @Test
   void stopsAtHeaderWithAnotherColumnOrder() {
     assertThatThrownBy(() -> readColumns("van,speed,fuel\nv1,1,2\nvan,fuel,speed\nv2,3,4\n", "van"))
