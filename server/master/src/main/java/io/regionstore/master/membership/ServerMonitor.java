@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -240,11 +241,23 @@ public final class ServerMonitor {
     return registry.getSessions().stream().filter(ServerSession::isDraining).toList();
   }
 
-  /** Returns the number of owners whose verdicts wait for another server. See {@link FenceGate}. */
+  /**
+   * Returns the number of owners whose verdicts wait for another server (see {@link FenceGate}), or
+   * for a heartbeat to the incarnation that has registered at their address.
+   */
   public int countUnreachableOwners() {
+    Map<Address, Long> lastIdsByAddress =
+        registry.getSessions().stream()
+            .collect(Collectors.toMap(session -> session.address, ServerSession::getId, Math::max));
     return (int)
         registry.getSessions().stream()
-            .filter(session -> session.isUnreachable() && registry.ownsRegions(session))
+            .filter(
+                session ->
+                    session.isUnreachable()
+                        || (!session.isJoined()
+                            && session.getId()
+                                < lastIdsByAddress.getOrDefault(session.address, 0L)))
+            .filter(registry::ownsRegions)
             .count();
   }
 
