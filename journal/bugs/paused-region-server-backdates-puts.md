@@ -16,6 +16,8 @@ A barrier's response now has the file server's wall clock. A write waits for suc
 A clock that has jumped ahead is a lag until the master has voted on later readings, like a jump of the server's own clock. After that vote, its lead counts as its error, so one wrong clock stops writes for one vote (`PeerClockJumps`).
 For 10 s, every write waits for that vote. Afterwards the rule of 1% applies, so tables without an age limit take writes without a master. Both fence rules are deleted.
 
+A server that starts just after its master's resume, and takes that master's stale time, is covered too: a clock without an earlier reading counts as correct. Only `ClockReplicaTest` shows that.
+
 Two rules of the master had to follow, or its vote would have dismissed the evidence. Without a majority, half of the responding hosts now report a lag. And a heartbeat dates its vote no later than the server's last response, because one that was sent during the pause can arrive after it.
 
 | rejected by reading | reason |

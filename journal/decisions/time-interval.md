@@ -40,6 +40,19 @@ The first and fifth pair are regressions against 0.4.0, which expired on time af
 That was rejected by reading: a confirmation states the present time, which is the same in both, so nothing would end the refusal before the later expiry, and every scan of the table would fail until then.
 For the eighth pair, erasing a cell after its age limit of running time was rejected too. It would erase newer versions before older ones, which a correction would then reveal.
 
+### Why the losses are not refused
+
+A refusal must act on what the cluster observes, so it also hits the equal history, which is plain use.
+
+| history with a loss | equal history | what a refusal would stop |
+| --- | --- | --- |
+| The clocks are ahead at the first start, and a cell with a correct timestamp is erased | They are correct, and the cell is old | All erasure in every cluster that nobody confirms, until its disks are full |
+| The hosts boot behind, and are corrected in a second reboot | Two power losses | Ingest after every power loss, until an operator arrives |
+| All virtual machines pause, or a region server's with [its log's quorum](../bugs/paused-region-server-backdates-puts.md#what-remains), and puts precede the correction | No pause | Every put, because nothing has been observed when it is acknowledged |
+| The clocks are wrong at the upgrade from 0.3.0, soon after a relaxed age limit | They were wrong at the relaxation | The first master of the upgrade, or reads of that table. A confirmation states only the present time, so it could end neither |
+
+[Promotions and backups](../bugs/copies-lack-lifetime-extensions.md#what-remains) and [a confirmation under a master of 0.4.0](../bugs/old-master-ignores-stated-time.md) have their own pairs.
+
 ## Test
 
 `RandomClockHistoryTest` runs jumps, suspends, stops and reboots through a simulated cluster, and compares it with the true time. With correct clocks, each cell expires on time and each put succeeds. With errors of up to 200 days, no live cell is missing after the correction. It omits the second pair.

@@ -25,7 +25,6 @@ These come from reading the code. None was reproduced.
 
 ### Clocks
 
-- A region server that starts within about 200 ms of its master's resume gets that master's stale time.
 - Once, `clock status` found no active master for 30 s after a pause, and once a master refused connections after one. Neither log was kept.
 
 ### Masters and the file service

@@ -80,6 +80,20 @@ class ClockReplicaTest {
     assertThat(getLagMicros()).isZero();
   }
 
+  @Test
+  void firstTimeFromResumedMasterLagsUntilVoteOnLaterReadings() {
+    clock.applyHeartbeat(createHeartbeat(LAG_MICROS).setVoteStartMicros(0).build());
+    clock.recordPeerClock("file-1", monotonicMicros + OFFSET_MICROS, monotonicMicros * 1_000);
+
+    clock.applyHeartbeat(createHeartbeat(LAG_MICROS).setVoteStartMicros(0).build());
+    assertThat(clock.isAwaitingVote()).isTrue();
+    assertThat(clock.getTimes().reportedLagMicros()).isEqualTo(LAG_MICROS);
+
+    clock.applyHeartbeat(createHeartbeat(0).setVoteStartMicros(0).build());
+    assertThat(clock.isAwaitingVote()).isFalse();
+    assertThat(clock.getTimes().reportedLagMicros()).isZero();
+  }
+
   private void applyHeartbeats(int heartbeatCount, long lagMicros, boolean isLowerBound) {
     for (int index = 0; index < heartbeatCount; index++) {
       HeartbeatRequest.Builder heartbeat =

@@ -16,6 +16,7 @@ import io.regionstore.rpc.Address;
 import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.SimulatedNetwork;
 import io.regionstore.simulation.Simulation;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,6 +83,24 @@ class CutOffMasterTest extends NodeClusterFixture {
     runForSeconds(5);
     assertThat(listEpochs()).isEqualTo(epochs);
     assertRowIsServed();
+  }
+
+  @Test
+  void keepsServersWithChangeStreamThatOnlyFileServersReach() {
+    await(admin.alterTable(TABLE, List.of(new TableChange.SetChangeRetention(Duration.ofDays(1)))));
+    List<Long> epochs = listEpochs();
+    for (String name : SERVER_NAMES) {
+      Address server = Simulation.getDefaultAddress(name);
+      simulation.getNetwork().partition(server, Simulation.getDefaultAddress("master-1"));
+      COORDINATORS.forEach(
+          it -> simulation.getNetwork().partition(server, processesByName.get(it).getAddress()));
+    }
+    runForSeconds(40);
+
+    assertThat(await(client.getAsyncTable(TABLE).get("row"))).isPresent();
+    simulation.getNetwork().healAll();
+    runForSeconds(5);
+    assertThat(listEpochs()).isEqualTo(epochs);
   }
 
   @Test
