@@ -136,7 +136,7 @@ public final class ServerSession {
                 .build());
   }
 
-  boolean isUnreachable() {
+  public boolean isUnreachable() {
     return state instanceof Unreachable;
   }
 
