@@ -98,7 +98,7 @@ final class ActiveMaster {
   final CheckScheduler checkScheduler;
   final PendingRequestLimiter requestLimiter;
   final StatusCollector statusCollector;
-  private final MetadataStore store;
+  final MetadataStore store;
   private final SharedProbe sharedProbe;
   private final MapPublisher publisher;
   private final ServerRecovery recovery;

@@ -28,10 +28,21 @@ class StreamUpgradeTest {
   void addsMissingRestartIdInFailoverToStandby() {
     createTableWithStream();
     cluster.updateSchema(TABLE_NAME, schema -> schema.clearRestartCount().clearRestartIds());
+    cluster.resetRestartIdTerm();
 
     failOverToStandby();
 
     assertThat(getSchema(TABLE_NAME).getRestartIdsList()).hasSize(1);
+  }
+
+  @Test
+  void addsRestartIdAfterTermThatMayHaveOmittedOne() {
+    TableSchema created = createTableWithStream();
+    cluster.resetRestartIdTerm();
+
+    failOverToStandby();
+
+    assertThat(getSchema(TABLE_NAME).getRestartCount()).isEqualTo(created.getRestartCount() + 1);
   }
 
   @Test

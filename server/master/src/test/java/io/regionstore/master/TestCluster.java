@@ -10,7 +10,9 @@ import io.regionstore.fileservice.server.FileServer;
 import io.regionstore.master.store.MetadataEntries;
 import io.regionstore.master.store.MetadataFixture;
 import io.regionstore.master.store.MetadataRow;
+import io.regionstore.master.store.MetadataRows;
 import io.regionstore.master.store.MetadataSize;
+import io.regionstore.master.store.MetadataStore;
 import io.regionstore.master.term.MasterTerm;
 import io.regionstore.metadata.MasterRegistry;
 import io.regionstore.protocol.AdminMethods;
@@ -234,6 +236,18 @@ public final class TestCluster {
         Objects.requireNonNull(master.findActiveMaster())
             .tableAdmin
             .updateSchema(tableName, change));
+  }
+
+  /** Leaves the metadata as a master of release 0.4.0 does in its term. */
+  void resetRestartIdTerm() {
+    var master = (Master) Objects.requireNonNull(servicesByName.get(getActiveMaster().getName()));
+    MetadataStore store = Objects.requireNonNull(master.findActiveMaster()).store;
+    await(
+        store.update(
+            edit ->
+                edit.putRow(
+                    MetadataRows.of(
+                        store.getState().getCounters().toBuilder().clearRestartIdTerm().build()))));
   }
 
   public long getTableId() {

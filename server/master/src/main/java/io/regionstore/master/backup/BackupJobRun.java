@@ -107,6 +107,9 @@ public final class BackupJobRun implements JobState {
     if (jobs.getJob(jobId).getTerm() != term.getNumber()) {
       budget.recordStorageContact();
     }
+    if (jobs.hasSucceededJob(spec.getLocation())) {
+      budget.recordResponse();
+    }
   }
 
   BackupJobSpec getSpec() {

@@ -69,6 +69,15 @@ public final class BackupJobIndex {
                     ErrorCode.NOT_FOUND, "backup job %016x does not exist".formatted(jobId)));
   }
 
+  public boolean hasSucceededJob(String location) {
+    return streamJobs()
+        .map(BackupJobRecord::getStatus)
+        .anyMatch(
+            status ->
+                status.getState() == BackupJobStatus.State.SUCCEEDED
+                    && status.getSpec().getLocation().equals(location));
+  }
+
   public boolean isJobRunning(long jobId) {
     return findJob(jobId).filter(BackupJobIndex::isRunning).isPresent();
   }

@@ -180,12 +180,16 @@ public final class TableAdmin {
         state.getTables().stream()
             .filter(table -> table.getSchema().getChangeStreamId() != 0)
             .toList();
+    // The previous term may have followed a restart, and have ended early or run release 0.4.0.
+    boolean isIdDue =
+        mayFollowRestart
+            || state.getCounters().getRestartIdTerm() != store.getTerm().getNumber() - 1;
     return Futures.awaitAll(
             tables.stream()
-                .filter(
-                    table -> mayFollowRestart || StreamHistories.lacksRestartId(table.getSchema()))
+                .filter(_ -> isIdDue)
                 .map(table -> store.update(edit -> addRestart(table, edit)))
                 .toList())
+        .thenCompose(_ -> store.update(this::recordRestartIdTerm))
         .thenCompose(_ -> store.getTerm().retry(monitor::awaitMapWithoutForcingFences))
         .thenCompose(
             _ ->
@@ -200,6 +204,12 @@ public final class TableAdmin {
     edit.putRow(
         MetadataRows.of(
             table.toBuilder().setSchema(versions.randomizeVersion(current, next.build())).build()));
+  }
+
+  private void recordRestartIdTerm(MetadataEdit edit) {
+    edit.putRow(
+        MetadataRows.of(
+            state.getCounters().toBuilder().setRestartIdTerm(store.getTerm().getNumber()).build()));
   }
 
   private int drawRestartId() {

@@ -391,6 +391,17 @@ class BackupJobTest extends BackupFixture {
   }
 
   @Test
+  void jobThatStartsInOutageOfKnownLocationOutlastsIt() {
+    uploadBackup();
+    failRequests("");
+    var backup = admin.createBackup(TABLE, LOCATION, DEFAULT);
+    script.simulation.runFor(Duration.ofMinutes(3));
+    objectStore.setRequestListener(_ -> {});
+
+    assertThat(script.await(backup).number()).isEqualTo(2);
+  }
+
+  @Test
   void pruningSurvivesFailoverAndKeepsNeededFiles() {
     List<String> expectedKeys = uploadTwoDisjointBackups();
     Node master = script.cluster.getActiveMaster();
