@@ -61,6 +61,10 @@ public final class ClockVoters {
   private final BootClocks bootClocks = new BootClocks();
   private final PauseDetector heartbeatPauses = new PauseDetector();
   private final PauseDetector pollPauses = new PauseDetector();
+
+  /** These readings include the hosts' suspends. */
+  private final PauseDetector bootClockPauses = new PauseDetector();
+
   private final Map<String, Sample> samplesByName = new HashMap<>();
   private final Map<String, Long> pollNanosByName = new HashMap<>();
 
@@ -134,7 +138,31 @@ public final class ClockVoters {
     discardBootClocksBeforePause(pauseMicros);
     heartbeatPauses.subtractPause(pauseMicros);
     pollPauses.subtractPause(pauseMicros);
+    bootClockPauses.subtractPause(pauseMicros);
     return pauseMicros;
+  }
+
+  /**
+   * Returns how much of {@code maxMicros} half of the hosts with a recent boot clock reading have
+   * run or been suspended while this machine's monotonic clock has not. That part counts in no
+   * later call.
+   */
+  long consumeSuspendMicros(long maxMicros) {
+    var pausesByHost = new HashMap<String, Long>();
+    for (ClockVoter voter : state.getClockVoters()) {
+      Long pollNanos = pollNanosByName.get(voter.getName());
+      if (pollNanos != null
+          && isRecent(pollNanos, MAX_SAMPLE_AGE)
+          && findSample(voter, MAX_SAMPLE_AGE).isPresent()) {
+        pausesByHost.merge(
+            getHost(voter), bootClockPauses.getPauseMicros(voter.getName()), Math::max);
+      }
+    }
+    long suspendMicros = Math.clamp(selectUpperMedian(pausesByHost.values()), 0, maxMicros);
+    bootClockPauses.subtractPause(suspendMicros);
+    heartbeatPauses.subtractMeasuredPart(suspendMicros);
+    pollPauses.subtractMeasuredPart(suspendMicros);
+    return suspendMicros;
   }
 
   /**
@@ -377,6 +405,10 @@ public final class ClockVoters {
           term.getNowNanos());
     }
     if (reading.hasSuspendMicros()) {
+      bootClockPauses.recordReading(
+          voter.getName(),
+          reading.getBootId(),
+          ClockBounds.fromReading(reading.getBootClockMicros(), sendNanos, term.getNowNanos()));
       pollPauses.recordReading(
           voter.getName(),
           reading.getBootId(),

@@ -548,6 +548,7 @@ public final class ClusterClock {
     Optional<BootClocks.Measurement> proof = measureDowntime(downtime);
     // The downtime includes the pauses so far, so they must prove no later step.
     var _ = voters.consumePauseMicros(Long.MAX_VALUE);
+    var _ = voters.consumeSuspendMicros(Long.MAX_VALUE);
     recordedOffsetMicros = offsetMicros;
     unmeasuredDowntime = proof.isPresent() ? Optional.empty() : Optional.of(downtime);
     provedDowntimeMicros = recordUnprovedPart(downtime, proof);
@@ -649,6 +650,11 @@ public final class ClusterClock {
     long provedMicros = voters.consumePauseMicros(Math.max(0, offsetMicros - recordedOffsetMicros));
     long stepMicros = offsetMicros - recordedOffsetMicros - provedMicros;
     long suspendMicros = suspendDetector.consumeSuspendMicros() - provedMicros;
+    // This machine may have been paused while the others were suspended.
+    long otherSuspendMicros = voters.consumeSuspendMicros(Math.max(0, stepMicros));
+    if (!steps.hasSuspendRemainder()) {
+      suspendMicros = Math.max(suspendMicros, otherSuspendMicros);
+    }
     recordedOffsetMicros = offsetMicros;
     unmeasuredDowntime = Optional.empty();
     if (!ClusterTimes.isStep(stepMicros)) {

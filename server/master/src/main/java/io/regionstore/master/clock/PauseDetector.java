@@ -31,6 +31,16 @@ final class PauseDetector {
     return clock == null ? 0 : clock.pauseMicros();
   }
 
+  /** As {@link #subtractPause}, but only as far as each clock has measured {@code pauseMicros}. */
+  void subtractMeasuredPart(long pauseMicros) {
+    clocksByProcessName.replaceAll(
+        (_, clock) ->
+            new Clock(
+                clock.clockId(),
+                clock.bounds(),
+                clock.pauseMicros() - Math.clamp(clock.pauseMicros(), 0, pauseMicros)));
+  }
+
   void subtractPause(long pauseMicros) {
     clocksByProcessName.replaceAll(
         (_, clock) ->

@@ -236,6 +236,23 @@ class PausedHostTest extends ClockScenario {
   }
 
   @Test
+  void pauseOfMasterDuringSuspendOfOthersExtendsNoLifetime() {
+    Node master = putAfterUnconfirmedReboot();
+    Duration suspend = Duration.ofHours(8);
+
+    for (Node node : script.cluster.getNodes()) {
+      if (!node.equals(master)) {
+        node.getBootClock().addSuspend(suspend);
+        node.setClockOffset(suspend);
+      }
+    }
+    script.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(script.get("row")).isEmpty();
+    assertThat(script.await(script.admin.getClockStatus()).isConfirmed()).isFalse();
+  }
+
+  @Test
   void pauseOfHalfOfHostsChangesNoLifetime() {
     Node master = putAfterUnconfirmedReboot();
     var pausedNodes = new ArrayList<>(addHostsUntilServersAreHalf());
