@@ -1,6 +1,6 @@
 # A rate-limited scan with a short timeout retries without a delay
 
-An independent model tester suspected it, from the code. The client's simulation showed it. It was not tried on real processes.
+An independent model tester suspected it, from the code. The client's simulation showed it. On real processes, a later tester saw no more CPU time for `export --timeout 500ms` than with 30 s, so it may need longer delays than that run had.
 
 ## Cause
 

@@ -27,7 +27,7 @@ These were rejected, and not built:
 
 ## What remains
 
-The pause can begin between that check and the write to the socket. A worker that runs, but reaches no broker for a whole session, also goes on retrying its buffer. Only a fencing token that the servers check would close those, and the store has none for clients.
+The pause can begin between that check and the write to the socket. A worker that runs, but reaches no broker for a whole session, also goes on retrying its buffer. The first needs a fencing token that the servers check, and the store has none for clients. The second needs that, or the rejected lease.
 
 ## Cost
 
@@ -35,4 +35,4 @@ A rebalance waits for attempts at an unresponsive server, for at most the operat
 
 ## Tests
 
-`SinkTaskTest#writesNoRowAfterRevocation`, `#keepsLaterRecordOfNextOwnerAfterPauseOfWorker`, `#retriesNoRowAfterPauseOfWorker` and `#writesAfterPauseOnceBrokerHasConfirmedMembership`. `#keepsLaterRecordOfNextOwnerAfterPauseBetweenLastCheckAndSend` is an expected failure.
+`SinkTaskTest#writesNoRowAfterRevocation`, `#keepsLaterRecordOfNextOwnerAfterPauseOfWorker`, `#retriesNoRowAfterPauseOfWorker` and `#writesAfterPauseOnceBrokerHasConfirmedMembership`. `#keepsLaterRecordOfNextOwnerAfterPauseBetweenLastCheckAndSend` and `#keepsLaterRecordOfNextOwnerIfRunningWorkerReachesNoBroker` are expected failures.

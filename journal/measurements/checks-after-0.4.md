@@ -37,6 +37,7 @@ These come from reading the code. None was reproduced.
 
 ### Clients and the gateway
 
+- A revocation in the Kafka sink does not wait for a cancelled attempt whose connection has broken, and that attempt may still apply.
 - A gateway of 0.4.0 rejected a query within 31 bytes of the limit that a newer one had prepared.
 - Under a byte limit, a large get delays small ones.
 - A client with any right can hold the gateway's memory pools over many connections.

@@ -453,6 +453,19 @@ class SinkTaskTest {
     assertThat(getValues("confirmed")).containsExactly("1");
   }
 
+  @Test
+  @Tag("expected-failure")
+  void keepsLaterRecordOfNextOwnerIfRunningWorkerReachesNoBroker() {
+    startTaskWithConsumer();
+    writeRowOfNextOwner("disconnected");
+
+    // Connect goes on calling the task, and reports no revocation until it reaches a broker.
+    task.put(List.of(createRecord(PARTITION, 0, "disconnected", TIME_MILLIS, 1)));
+    pollUntilCommittable(1);
+
+    assertThat(getValues("disconnected")).containsExactly("1");
+  }
+
   /** The cancellation is the sink's last check of its ownership. */
   @Test
   @Tag("expected-failure")

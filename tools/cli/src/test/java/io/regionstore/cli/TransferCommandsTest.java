@@ -156,6 +156,20 @@ class TransferCommandsTest {
   }
 
   @Test
+  void bulkImportAppliesOnceInAnyOrderOfRows() throws IOException {
+    cluster.execute("table create reordered --family f").expectSuccess();
+    String command = "import reordered %s --key-columns van --bulk --load-id first";
+    cluster.execute(command.formatted(writeFile("van,q\na,1\nz,2\n"))).expectSuccess();
+    cluster.execute("delete reordered z").expectSuccess();
+
+    cluster.execute(command.formatted(writeFile("q,van\n2,z\n1,a\n"))).expectSuccess();
+    assertThat(cluster.queryField("scan reordered", "key")).containsExactly("a");
+
+    cluster.execute(command.formatted(writeFile("van,q\na,2\nz,1\n"))).expectSuccess();
+    assertThat(cluster.queryField("scan reordered", "key")).containsExactly("a", "z");
+  }
+
+  @Test
   void bulkImportResumesLoadOfEarlierRelease() throws IOException {
     cluster.execute("table create upgraded --family f").expectSuccess();
     var checksum = new CRC32C();

@@ -23,7 +23,10 @@ import io.regionstore.runtime.ErrorCode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
@@ -58,8 +61,10 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
   private final RowSorter sorter;
   private final ByteWriter packedCells = new ByteWriter(0);
 
-  /** Of the rows with the names of their families, so that no change of the table affects it. */
-  private final CRC32C inputChecksum = new CRC32C();
+  /** A sum of digests, which neither the order of the rows nor a change of the table affects. */
+  private long inputChecksum;
+
+  private final MessageDigest rowDigest = createDigest();
 
   /** That of release 0.4.0, which has the families' indexes in the table's definition. */
   private final CRC32C packedChecksum = new CRC32C();
@@ -181,7 +186,17 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
       checksumInput.writeLong(cell.timestampMicros());
       checksumInput.writeField(cell.value());
     }
-    inputChecksum.update(checksumInput.getArray(), 0, checksumInput.getLength());
+    rowDigest.update(checksumInput.getArray(), 0, checksumInput.getLength());
+    inputChecksum += ByteBuffer.wrap(rowDigest.digest()).getLong();
+  }
+
+  /** A CRC is linear, so a sum of CRCs would often survive a swap of two rows' values. */
+  private static MessageDigest createDigest() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException absent) {
+      throw new IllegalStateException("the JDK lacks SHA-256", absent);
+    }
   }
 
   /** A server would reject the cell's whole file, and could not name its line. */
@@ -321,7 +336,7 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
 
   /** A load that 0.4.0 has begun keeps its id. That release loads the lowest key first. */
   private long selectLoadId(String loadId) {
-    long packedId = computeLoadId(packedChecksum, loadId);
+    long packedId = computeLoadId(packedChecksum.getValue(), loadId);
     return !bulkOptions.loadId().isEmpty()
             && recordCount > 0
             && client.isKeyLoaded(
@@ -331,8 +346,8 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
   }
 
   /** Other rows get another id, so that a reused {@code --load-id} cannot skip them. */
-  private long computeLoadId(CRC32C checksum, String loadId) {
-    String identity = "%d %d %s".formatted(checksum.getValue(), recordCount, loadId);
+  private long computeLoadId(long checksum, String loadId) {
+    String identity = "%d %d %s".formatted(checksum, recordCount, loadId);
     UUID hash = UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8));
     return hash.getMostSignificantBits() ^ hash.getLeastSignificantBits();
   }
