@@ -30,7 +30,7 @@ class DifferingReplicaTest extends BackupFixture {
   private record DiskPage(Node node, String fileName, int index) {}
 
   DifferingReplicaTest() {
-    super(Map.of("file-server.scrub-rate", "1B"));
+    super(Map.of("file-server.scrub-rate", "1B", "file-server.scrub-period", "3650d"));
   }
 
   @ParameterizedTest
@@ -48,6 +48,7 @@ class DifferingReplicaTest extends BackupFixture {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void readsStoreFileWithOneCorrectReplica(int correctIndex) throws IOException {
+    script.simulation.getNetwork().dropMessages(NetworkRule.matchRequests(FileMethods.COPY));
     changeStoreFileReplicasExcept(correctIndex);
     restartRegionServers();
 
