@@ -22,6 +22,7 @@ Scanning the chunks during the copy would cost no read, but only the copying pro
 **Cost.** A target reads each copy back once, a conversion reads the three replicas once more, and a backup one of them, all from local disks and unthrottled. Each chunk of a backup takes one more small call, and its read is not hedged. While only a marked replica is available, the file gets no further copy. If the other two are lost for good, that lasts until its server restarts. No rate was measured.
 
 **On real processes.** With one unmarked wrong replica and the other two servers killed for 35 s, 46 of 28,804 gets failed afterwards before the fix. With it, `check` warned during the outage, three right replicas remained, and none of 20,397 gets failed.
+Another model tester showed that decommissioning the other two servers in turn had the same effect, also in 0.4.0: 4 of 16 files lost their last right replica. With the fix, all 16 had three.
 
 **Tests.** In `ConversionTest`, `#keepsCorrectReplicasWhileOnlyUnmarkedDifferingOneIsAvailable` was the expected failure. `#replacesNoReplicaWithCopyOfDifferingOne`, `#convertsNoDifferingReplicaWhileOthersRejectReadsForRepair` and `#drainsServerAlthoughNoReplicaPassesItsChecksums` cover the other triggers. `DifferingReplicaTest#backsUpCorrectReplica` covers backups. The mutants are `replica-*`.
 

@@ -29,8 +29,8 @@ These come from reading the code. None was reproduced.
 
 ### Masters and the file service
 
-- A wrong replica on a file server of 0.4.0 cannot be marked, so each conversion builds and deletes all shards.
-- Small replay spills took a disk that a coordinator shares to 0 free bytes. No coordinator failed within 60 s.
+- A wrong replica on a file server of 0.4.0 cannot be verified, so each conversion builds and deletes all shards.
+- Small replay spills use a disk's last free bytes before its reserve file. In a third run, a disk that a coordinator shared fell from 12 MiB to 112 KiB for about a second, and then kept over 4 MiB. No coordinator failed in 150 s, but one that writes in that second could.
 - Once, a paused region server refused connections afterwards, with `master.failure-timeout=300s`. Its log was not kept.
 - The probe of the coordinators' ports has not run with TLS, or beside processes of 0.4.0.
 - A cut-off master resigns to a standby of 0.4.0 that may be cut off too, and which then fences all servers, as a master of 0.4.0 does. That standby reports nothing about its links, and keeping the term would strand a cluster whose standby is connected.

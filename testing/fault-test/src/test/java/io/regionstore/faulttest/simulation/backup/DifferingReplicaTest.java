@@ -61,9 +61,24 @@ class DifferingReplicaTest extends BackupFixture {
     script.put("e", LOGGED_VALUE);
     script.simulation.runFor(Duration.ofSeconds(1));
     changeLogReplicasExcept(correctIndex);
-    restartRegionServers();
+    restartAllServers();
 
     assertThat(script.get("e")).contains(LOGGED_VALUE);
+  }
+
+  /** Without a repair, a replay that prefers its local replica would never succeed. */
+  @Test
+  void requestsVerificationOfLogThatFailsItsReplay() throws IOException {
+    script.put("e", LOGGED_VALUE);
+    script.simulation.runFor(Duration.ofSeconds(1));
+    for (DiskPage page : listPages(it -> findLoggedValue(it) >= 0)) {
+      invertByte(page, findLoggedValue(page));
+    }
+
+    restartAllServers();
+
+    assertThat(script.await(script.admin.checkCluster()).warnings())
+        .anyMatch(warning -> warning.contains("wrong under valid page checksums"));
   }
 
   @Test
@@ -103,6 +118,14 @@ class DifferingReplicaTest extends BackupFixture {
     createBackup();
 
     assertThat(restoreAndScan(script)).isEqualTo(expectedValues);
+  }
+
+  /** File servers would serve a replay from their memory, which has the right bytes. */
+  private void restartAllServers() {
+    List<Node> servers = script.cluster.getNodes(Node.Role.FILE_SERVER);
+    servers.forEach(node -> node.getProcess().kill());
+    servers.forEach(Node::start);
+    restartRegionServers();
   }
 
   private void restartRegionServers() {
