@@ -53,3 +53,4 @@ These come from reading the code. None was reproduced.
 - `node check-stop` need not probe the coordinators' client ports. No server of this release or of 0.4.0 connects to them: `ZooKeeperStore` uses the RPC port, and only the fault test opens a ZooKeeper session. In one run on real processes with those ports blocked, the cluster served after the stop of the leader.
 - After any earlier relaxation of an age limit, `promote` is refused during every copy. By the code, a segment does not record why it is being copied, so a promotion would be a guess. `--allow-incomplete` overrides the refusal, and no row is lost.
 - A `check` that takes 59 s across restarts still gives its caller a verdict. Each new master waits up to 15 s for the owners, and the client's timeout counts from its master's last response: `ClusterCheckTest#reportsUnservedRegionAfterSeveralFailoversDuringCheck`. With four failovers 12 s apart, it failed with a timeout that named the lost connection.
+- An increment of a restored counter that an unconfirmed jump hides is refused, although the files keep their source's bound on explicit timestamps. `LifetimeExtensionTest.incrementOverwritesNoRestoredCounterThatUnconfirmedJumpHides` passes without a change.

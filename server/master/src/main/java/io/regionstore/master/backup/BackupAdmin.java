@@ -225,8 +225,7 @@ public final class BackupAdmin {
       SnapshotWriter.appendRegion(
           summary,
           RestoreRules.expireOperationIds(
-              RestoreRules.clearExplicitTimestampBounds(RecordTransitions.copyForSnapshot(region)),
-              clock.getUptimeMicros()),
+              RecordTransitions.copyForSnapshot(region), clock.getUptimeMicros()),
           edit);
     }
     snapshot.setIsLoading(!request.getRegionsList().getLast().getEndKey().isEmpty());

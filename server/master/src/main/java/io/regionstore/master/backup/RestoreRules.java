@@ -58,13 +58,6 @@ public final class RestoreRules {
     }
   }
 
-  /** No timestamp of the source cluster contains this cluster's unconfirmed steps. */
-  static RegionRecord clearExplicitTimestampBounds(RegionRecord region) {
-    RegionRecord.Builder result = region.toBuilder();
-    result.getFilesBuilderList().forEach(FileReference.Builder::clearMaxExplicitTimestampMicros);
-    return result.build();
-  }
-
   /**
    * Returns {@code region} without the operation times of its source cluster, whose uptime differs.
    * No operation on the source table is retried on the restored one.
