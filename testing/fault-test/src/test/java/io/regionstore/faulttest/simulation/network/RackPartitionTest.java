@@ -6,6 +6,7 @@ import io.regionstore.client.TableDefinition;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
 import io.regionstore.faulttest.simulation.SimulatedCluster;
+import io.regionstore.fileservice.FileMethods;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.SimulatedNetwork;
@@ -502,7 +503,12 @@ class RackPartitionTest {
     script.simulation.runUntil(() -> rule.getMatchCount() > 0, Duration.ofMinutes(1));
 
     network.healAll();
+    // After a flush, the record itself would rule the reassignment out.
+    NetworkRule lostFlushes =
+        network.dropMessages(NetworkRule.matchRequests(FileMethods.STORE_FILE_WRITER.create()));
     script.put("b", "value");
+    script.simulation.runFor(Duration.ofSeconds(10));
+    lostFlushes.remove();
     script.simulation.runFor(Duration.ofSeconds(20));
 
     assertThat(script.findOwner("a")).isEqualTo(servers.get(1));
