@@ -1,15 +1,13 @@
-# A Spark query fails if two string literals differ only in invalid UTF-8
+# A Spark query failed if two string literals differed only in invalid UTF-8
 
-It is the effect of a check against a wrong answer.
+**Found by** a model's review of the known issues. An earlier fix had replaced a wrong answer with this error.
 
-## Cause
+**Cause.** The connector took Spark's first kind of filters, whose literals are Java strings. Spark maps each residual filter back to its expression by equality, and so evaluated one of two such comparisons twice.
 
-Spark converts each pushed filter's literal to a Java string, and maps the residual filters back to their expressions by equality. It would evaluate one of two such comparisons twice, so the connector refuses the query.
+**Fix.** It takes `SupportsPushDownV2Filters`, whose literals keep their bytes and are compared by them. `PredicateFilters` converts the comparisons of a column with a literal for the existing bounds, and treats all else as passing every row. The rejection is gone.
 
-## Open
+**Rejected.** `SupportsPushDownCatalystFilters` passes the expressions themselves, but is in an internal package and has Scala's collections in its signature.
 
-`SupportsPushDownCatalystFilters` passes the expressions themselves, and Spark 4.3 would use it. It was not built, because it is in Spark's internal package and has Scala's collections in its signature. Every query's pushdown would then depend on Spark's version, for one query that gets a clear error and works with `BINARY`.
+**Cost.** Spark now hands over more kinds of expression, and the connector returns each as a residual. It calls `CatalystTypeConverters`, which is no public API. Nothing was measured.
 
-## Test
-
-`DataSourceTest#rejectsStringLiteralsThatDifferOnlyInInvalidUtf8` is an expected failure.
+**Test.** `DataSourceTest#distinguishesStringLiteralsThatDifferOnlyInInvalidUtf8`, which was the expected failure. It runs Spark locally. No Spark cluster was tried.

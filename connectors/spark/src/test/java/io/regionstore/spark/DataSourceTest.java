@@ -26,7 +26,6 @@ import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.apache.spark.unsafe.types.UTF8String;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -147,13 +146,13 @@ class DataSourceTest extends SparkFixture {
         "key > string(X'62ff') AND key > string(X'6280')",
         "key NOT IN ('a', string(X'80')) OR key NOT IN ('a', string(X'ff'))"
       })
-  @Tag("expected-failure")
-  void rejectsStringLiteralsThatDifferOnlyInInvalidUtf8(String condition) {
+  void distinguishesStringLiteralsThatDifferOnlyInInvalidUtf8(String condition) {
     Dataset<Row> rows = createReader(SPARSE_TABLE).schema(SCHEMA).load();
     String binaryCondition = condition.replace("key", "binary(key)").replace("string", "binary");
     assertThat(formatRows(rows.where(binaryCondition)))
         .isEqualTo(formatRows(copyRows(rows).where(condition)));
-    assertThatThrownBy(rows.where(condition)::collectAsList).hasMessageContaining("as BINARY");
+    assertThat(formatRows(rows.where(condition)))
+        .isEqualTo(formatRows(copyRows(rows).where(condition)));
   }
 
   @Test
