@@ -136,7 +136,7 @@ public final class ServerSession {
                 .build());
   }
 
-  public boolean isUnreachable() {
+  boolean isUnreachable() {
     return state instanceof Unreachable;
   }
 

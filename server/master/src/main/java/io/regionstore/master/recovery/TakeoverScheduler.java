@@ -72,20 +72,17 @@ final class TakeoverScheduler {
 
   private void runRound() {
     isRoundScheduled = false;
-    long nowNanos = term.getNowNanos();
-    boolean hasRecentJoin =
-        monitor.getLastJoinNanos().stream()
-            .anyMatch(joinNanos -> nowNanos - joinNanos < JOIN_QUIET_PERIOD.toNanos());
     int deadOwnerCount = state.listDeadOwnerIds().size() + monitor.countUnreachableOwners();
-    if (hasRecentJoin && deadOwnerCount > 0) {
-      deadOwnerCount += countUnjoinedOwners();
-    }
     peakDeadOwnerCount = deadOwnerCount == 0 ? 1 : Math.max(peakDeadOwnerCount, deadOwnerCount);
     if (requestsByServerId.isEmpty()) {
       return;
     }
     List<ServerSession> servers = monitor.listTakeoverTargets();
-    boolean isClusterStarting = servers.size() < deadOwnerCount && hasRecentJoin;
+    long nowNanos = term.getNowNanos();
+    boolean isClusterStarting =
+        servers.size() < deadOwnerCount
+            && monitor.getLastJoinNanos().stream()
+                .anyMatch(joinNanos -> nowNanos - joinNanos < JOIN_QUIET_PERIOD.toNanos());
     int regionCount = 0;
     for (Request request : List.copyOf(requestsByServerId.values())) {
       boolean isDeferred =
@@ -96,15 +93,6 @@ final class TakeoverScheduler {
         request.newOwnerIds.complete(chooseNewOwnerIds(Placement.excludeSlowServers(servers)));
       }
     }
-  }
-
-  /** After a restart of the cluster, the verdict on one owner can precede those on the others. */
-  private int countUnjoinedOwners() {
-    return (int)
-        state.getOwnerIds().stream()
-            .map(monitor::findSession)
-            .filter(session -> session != null && !session.isJoined() && !session.isUnreachable())
-            .count();
   }
 
   /** A new process replays several times as slowly, so it is left out if enough others exist. */
