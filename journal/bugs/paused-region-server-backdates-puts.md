@@ -29,9 +29,18 @@ Two rules of the master had to follow, or its vote would have dismissed the evid
 | The file servers' monotonic clocks | They omit a suspend or reboot of their own hosts during the pause |
 | The existing read barrier | Under load an append carries it, so each write would wait for two commits |
 
+On real processes, none of 2,440 puts was missing after four pauses of two servers. The random checker found no backdated or missing put with the earlier seed, but [a late expiry](master-pause-during-suspend-extends-lifetimes.md), and nothing after that fix.
+
 ## Cost
 
 Each write waits for one more round trip to the file servers, which concurrent requests share.
+One run of each build took 10,000 rows/s for 30 s, on 3 CPUs of a busy machine, so the differences may be noise. The builds also differ by other fixes. The peak rate was not measured.
+
+| | before | after |
+| --- | --- | --- |
+| Write p50 and p99 | 3.3 and 21 ms | 3.6 and 37 ms |
+| Read p50 and p99 | 2.3 and 19 ms | 1.2 and 23 ms |
+| Server CPU time per row | 151 µs | 161 µs |
 
 A file server's clock that jumps ahead stops the writes of its logs until the next vote. While no master runs, it stops those without a timestamp under an age limit until one does.
 

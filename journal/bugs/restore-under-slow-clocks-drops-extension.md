@@ -7,6 +7,6 @@ The receiver [dropped every extension](copies-lack-lifetime-extensions.md) whose
 An exported extension now says whether its cluster has confirmed a time after the jump. Such a one is always stored, by replicas too. If an unconfirmed one is unreached and the target's clocks may be behind, the restore is refused until `clock confirm`.
 Storing it but applying it only once it is reached was rejected by reading: a compaction would erase the cells meanwhile.
 
-The cost is that refusal, and one optional field. A target whose wrong time counts as confirmed, as at its first start, still drops an unconfirmed extension.
+The tester's script now keeps all 100 rows. The cost is that refusal, and one optional field. A target whose wrong time counts as confirmed, as at its first start, still drops an unconfirmed extension.
 
 Tests: `LifetimeExtensionTest.restoreUnderSlowClocksKeepsConfirmedExtension` and `refusesRestoreOfUnreachedExtensionUntilTimeIsConfirmed`, and `ReplicaLifetimeTest.promotionUnderSlowClocksKeepsConfirmedExtension`.
