@@ -23,6 +23,7 @@ Scanning the chunks during the copy would cost no read, but only the copying pro
 
 **On real processes.** With one unmarked wrong replica and the other two servers killed for 35 s, 46 of 28,804 gets failed afterwards before the fix. With it, `check` warned during the outage, three right replicas remained, and none of 20,397 gets failed.
 Another model tester showed that decommissioning the other two servers in turn had the same effect, also in 0.4.0: 4 of 16 files lost their last right replica. With the fix, all 16 had three.
+After a backup and restore of a file with two wrong replicas, 31 of 16,502 gets failed before the fix, and none of 28,113 with it.
 
 **Tests.** In `ConversionTest`, `#keepsCorrectReplicasWhileOnlyUnmarkedDifferingOneIsAvailable` was the expected failure. `#replacesNoReplicaWithCopyOfDifferingOne`, `#convertsNoDifferingReplicaWhileOthersRejectReadsForRepair` and `#drainsServerAlthoughNoReplicaPassesItsChecksums` cover the other triggers. `DifferingReplicaTest#backsUpCorrectReplica` covers backups. The mutants are `replica-*`.
 

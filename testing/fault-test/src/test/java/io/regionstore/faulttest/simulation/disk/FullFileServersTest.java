@@ -441,6 +441,9 @@ class FullFileServersTest {
     fillPrivilegedBlocks(16 << 20);
 
     assertRootHasGainedLittle();
+    assertThat(script.cluster.getNodes(Node.Role.FILE_SERVER))
+        .allSatisfy(
+            node -> assertThat(node.getDisk().getSizeBytes("reserve")).isGreaterThan(3L << 20));
     setFreeBytes(1 << 30);
     script.put("second", "value");
     script.simulation.runFor(Duration.ofSeconds(10));
