@@ -22,4 +22,4 @@ On real processes, the new command skipped a load of 0.4.0's command, on cluster
 
 ## Tests
 
-`TransferCommandsTest#bulkImportAppliesOnceAfterChangeOfFamilies`, `#bulkImportAppliesOnceInAnyOrderOfRows` and `#bulkImportResumesLoadOfEarlierRelease`.
+`TransferCommandsTest#bulkImportAppliesOnceAfterChangeOfFamilies`, `#bulkImportAppliesOnceInAnyOrderOfRows` and `#bulkImportResumesLoadOfEarlierRelease`. `#bulkImportResumesLoadOfEarlierReleaseAfterChangeOfRowsOrFamilies` is an expected failure.

@@ -40,6 +40,7 @@ import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -171,7 +172,29 @@ class TransferCommandsTest {
 
   @Test
   void bulkImportResumesLoadOfEarlierRelease() throws IOException {
-    cluster.execute("table create upgraded --family f").expectSuccess();
+    assertThat(resumeLoadOfEarlierRelease("upgraded", "van,q\nz,1\na,1\n", "--add-family g"))
+        .containsExactly("z");
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void bulkImportResumesLoadOfEarlierReleaseAfterChangeOfRowsOrFamilies() throws IOException {
+    assertThat(resumeLoadOfEarlierRelease("upgraded-rows", "van,q\na,1\nz,1\n", "--add-family g"))
+        .containsExactly("a", "z");
+    assertThat(
+            resumeLoadOfEarlierRelease(
+                "upgraded-families",
+                "van,q\nz,1\na,1\n",
+                "--add-family g",
+                "--drop-family f",
+                "--add-family f"))
+        .containsExactly("a", "z");
+  }
+
+  /** Returns the table's keys. The row that the first attempt has loaded is deleted in between. */
+  private List<String> resumeLoadOfEarlierRelease(String name, String rows, String... changes)
+      throws IOException {
+    cluster.execute("table create %s --family f".formatted(name)).expectSuccess();
     var checksum = new CRC32C();
     for (String key : List.of("z", "a")) {
       checksum.update(key.getBytes(StandardCharsets.UTF_8));
@@ -185,19 +208,20 @@ class TransferCommandsTest {
           new LoadFileBuilder(
               hash.getMostSignificantBits() ^ hash.getLeastSignificantBits(),
               List.of("f"),
-              client.getTable("upgraded")::load);
+              client.getTable(name)::load);
       builder.addPackedCells(new byte[] {'a'}, packCell(), packCell().length);
       builder.finish();
     }
-    cluster.execute("delete upgraded a").expectSuccess();
-
+    cluster.execute("delete %s a".formatted(name)).expectSuccess();
+    for (String change : changes) {
+      cluster.execute("table alter %s %s".formatted(name, change)).expectSuccess();
+    }
     cluster
         .execute(
-            "import upgraded %s --key-columns van --bulk --load-id first"
-                .formatted(writeFile("van,q\nz,1\na,1\n")))
+            "import %s %s --key-columns van --family f --bulk --load-id first"
+                .formatted(name, writeFile(rows)))
         .expectSuccess();
-
-    assertThat(cluster.queryField("scan upgraded", "key")).containsExactly("z");
+    return cluster.queryField("scan " + name, "key");
   }
 
   @ParameterizedTest
