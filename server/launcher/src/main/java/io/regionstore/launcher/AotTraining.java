@@ -49,7 +49,8 @@ final class AotTraining {
     cluster.start(
         new ClusterOptions()
             .setBasePort(LocalPorts.reserveBlock())
-            .setRegionServerCount(2)
+            // A second server could get all logs of the restart.
+            .setRegionServerCount(1)
             .setFileServerCount(3)
             .addGateway()
             .setJvmOptions(List.of("-XX:TieredStopAtLevel=1"))
@@ -73,6 +74,7 @@ final class AotTraining {
       CompletableFuture<Void> restartBacklog = workload.sendRequests(backlogBatchCount);
       cluster.start(new ClusterOptions().setJvmOptions(jvmOptions));
       restartBacklog.join();
+      cluster.start(new ClusterOptions().setRegionServerCount(2));
       deposeActiveMaster(client.getAdmin());
       workload.runSteps(stepCount, () -> moveNextRegion(admin));
 
