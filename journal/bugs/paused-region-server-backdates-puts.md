@@ -42,11 +42,11 @@ One run of each build took 10,000 rows/s for 30 s, on 3 CPUs of a busy machine, 
 | Read p50 and p99 | 2.3 and 19 ms | 1.2 and 23 ms |
 | Server CPU time per row | 151 µs | 161 µs |
 
-A file server's clock that jumps ahead stops the writes of its logs until the next vote. While no master runs, it stops those without a timestamp under an age limit until one does.
+A file server's clock that jumps ahead stops the writes of its logs until the next vote. While no master runs, it stopped those without a timestamp under an age limit until one did. [That was fixed](one-wrong-clock-stops-requests.md).
 
 ## What remains
 
-If two of the log's three file servers pause too, the server and its quorum observe the same as without a pause. The third is asked at least every 100 ms under load, and ends that if it kept running.
+If two of the log's three file servers pause too, the server and its quorum observe the same as without a pause. The third cannot end that, because [one wrong clock](one-wrong-clock-stops-requests.md) looks the same.
 Waiting for all three would stop writes whenever one file server is slow or down. File servers of 0.4.0 report no clock, and region servers of 0.4.0 read none, so a rolling upgrade is exposed until both roles have the new build.
 
 Tests in `PausedHostTest`: `putKeepsItsLifetimeAfterPause`, `requestsUseNoExpiredCellAfterPause`, `pausedRegionServersBackdateNoPut`, and the expected failure `putExpiresEarlyAfterPauseTogetherWithLogReplicas`.

@@ -79,13 +79,12 @@ final class ClockReplica {
   /** Records a file server's clock that was read since the monotonic time {@code sendNanos}. */
   void recordPeerClock(String serverName, long peerMicros, long sendNanos) {
     if (offsetMicros != NO_OFFSET) {
-      long nowMicros = getMonotonicMicros();
       peerJumps.recordReading(
           serverName,
-          peerMicros - nowMicros,
-          peerMicros - sendNanos / 1_000,
-          offsetMicros + reportedLagMicros,
-          nowMicros);
+          peerMicros,
+          sendNanos / 1_000,
+          getMonotonicMicros(),
+          offsetMicros + reportedLagMicros);
     }
   }
 
@@ -121,7 +120,16 @@ final class ClockReplica {
     long voteStartMicros =
         heartbeat.hasVoteStartMicros() ? heartbeat.getVoteStartMicros() : Long.MAX_VALUE;
     jumpDetector.recordVote(voteStartMicros);
-    peerJumps.recordVote(voteStartMicros, offsetMicros + reportedLagMicros);
+    // A new term has measured no earlier pause, so it needs a majority to confirm this server's
+    // time.
+    boolean isConclusive =
+        !heartbeat.getIsClusterTimeLowerBound()
+            || !heartbeat.hasVoteStartMicros()
+            || maxLagMicros > 0;
+    peerJumps.recordVote(
+        voteStartMicros,
+        name -> isConclusive && !heartbeat.getUnreadFileServerNamesList().contains(name),
+        offsetMicros + reportedLagMicros);
     // A master of 0.4.0 sends neither field, and the cells must keep their lifetimes under it.
     lifetimeExtensions =
         heartbeat.hasVoteStartMicros()

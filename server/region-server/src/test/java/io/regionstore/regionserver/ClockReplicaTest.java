@@ -94,6 +94,53 @@ class ClockReplicaTest {
     assertThat(clock.getTimes().reportedLagMicros()).isZero();
   }
 
+  @Test
+  void jumpLagsUntilTwoLaterReadingsShowClusterTime() {
+    applyHeartbeats(1, 0, /* isLowerBound= */ false);
+    readPeerClock("earlier", 0);
+    readPeerClock("jumped", LAG_MICROS);
+    readPeerClock("paused", 0);
+    readPeerClock("slow", -LAG_MICROS);
+    assertThat(clock.getTimes().reportedLagMicros()).isEqualTo(LAG_MICROS);
+
+    readPeerClock("earlier", 0);
+    readPeerClock("jumped", LAG_MICROS);
+
+    assertThat(clock.isAwaitingVote()).isFalse();
+    assertThat(clock.getTimes().reportedLagMicros()).isZero();
+  }
+
+  @Test
+  void twoReadingsOutvoteNoTwoJumps() {
+    applyHeartbeats(1, 0, /* isLowerBound= */ false);
+    readPeerClock("jumped-1", LAG_MICROS);
+    readPeerClock("jumped-2", LAG_MICROS);
+
+    readPeerClock("paused-1", 0);
+    readPeerClock("paused-2", 0);
+
+    assertThat(clock.getTimes().reportedLagMicros()).isEqualTo(LAG_MICROS);
+  }
+
+  @Test
+  void termWithoutMajorityDismissesNoJump() {
+    applyHeartbeats(1, 0, /* isLowerBound= */ false);
+    readPeerClock("jumped", LAG_MICROS);
+    HeartbeatRequest.Builder vote = createHeartbeat(0).setVoteStartMicros(monotonicMicros);
+
+    clock.applyHeartbeat(vote.setIsClusterTimeLowerBound(true).build());
+    assertThat(clock.getTimes().reportedLagMicros()).isEqualTo(LAG_MICROS);
+
+    clock.applyHeartbeat(vote.setIsClusterTimeLowerBound(false).build());
+    assertThat(clock.getTimes().reportedLagMicros()).isZero();
+  }
+
+  private void readPeerClock(String serverName, long leadMicros) {
+    monotonicMicros += 1_000;
+    clock.recordPeerClock(
+        serverName, monotonicMicros + OFFSET_MICROS + leadMicros, monotonicMicros * 1_000);
+  }
+
   private void applyHeartbeats(int heartbeatCount, long lagMicros, boolean isLowerBound) {
     for (int index = 0; index < heartbeatCount; index++) {
       HeartbeatRequest.Builder heartbeat =

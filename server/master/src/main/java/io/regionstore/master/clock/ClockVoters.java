@@ -144,8 +144,8 @@ public final class ClockVoters {
 
   /**
    * Returns how much of {@code maxMicros} half of the hosts with a recent boot clock reading have
-   * run or been suspended while this machine's monotonic clock has not. That part counts in no
-   * later call.
+   * run or been suspended while this machine's monotonic clock has not. A later call counts only
+   * later readings, because a host may report this suspend at its next poll.
    */
   long consumeSuspendMicros(long maxMicros) {
     var pausesByHost = new HashMap<String, Long>();
@@ -159,7 +159,7 @@ public final class ClockVoters {
       }
     }
     long suspendMicros = Math.clamp(selectUpperMedian(pausesByHost.values()), 0, maxMicros);
-    bootClockPauses.subtractPause(suspendMicros);
+    bootClockPauses.clearReadings();
     heartbeatPauses.subtractMeasuredPart(suspendMicros);
     pollPauses.subtractMeasuredPart(suspendMicros);
     return suspendMicros;
@@ -170,16 +170,22 @@ public final class ClockVoters {
    * clocks. The other hosts have then paused with this one, even if they are a majority.
    */
   long computePauseLagMicros(long offsetMicros) {
+    return listPauseLeadsMicros(offsetMicros).stream()
+        .sorted(Comparator.reverseOrder())
+        .skip(1)
+        .findFirst()
+        .orElse(0L);
+  }
+
+  /** Returns each responding host's lead, as far as its monotonic clock has measured a pause. */
+  private List<Long> listPauseLeadsMicros(long offsetMicros) {
     Map<String, Long> pausesByHost = mapPausesByHost();
     return mapRespondingOffsetsByHost().entrySet().stream()
         .map(
             host ->
                 Math.min(
                     host.getValue() - offsetMicros, pausesByHost.getOrDefault(host.getKey(), 0L)))
-        .sorted(Comparator.reverseOrder())
-        .skip(1)
-        .findFirst()
-        .orElse(0L);
+        .toList();
   }
 
   private Map<String, Long> mapPausesByHost() {
@@ -222,12 +228,17 @@ public final class ClockVoters {
     return ClockBounds.computeMedian(listHostClocks());
   }
 
-  /** Returns how far half of the responding hosts are ahead of {@code offsetMicros}. */
+  /**
+   * Returns how far most responding hosts are ahead of {@code offsetMicros}, or half of them by
+   * both their wall and monotonic clocks.
+   */
   long computeRespondingLeadMicros(long offsetMicros) {
-    return selectUpperMedian(
-        mapRespondingOffsetsByHost().values().stream()
-            .map(micros -> micros - offsetMicros)
-            .toList());
+    ClockBounds median =
+        ClockBounds.computeMedian(
+            listHostClocks().stream().filter(ClockBounds::hasMinimum).toList());
+    return Math.max(
+        median.hasMinimum() ? median.minOffsetMicros() - offsetMicros : 0,
+        selectUpperMedian(listPauseLeadsMicros(offsetMicros)));
   }
 
   /** Returns lower bounds on the offsets of the wall clocks. */
@@ -298,10 +309,19 @@ public final class ClockVoters {
   }
 
   List<String> listUnresponsiveNames() {
-    return state.getClockVoters().stream()
-        .filter(voter -> findSample(voter, MAX_SAMPLE_AGE).isEmpty())
+    return streamUnresponsiveVoters().map(ClockVoter::getName).toList();
+  }
+
+  List<String> listUnresponsiveFileServerNames() {
+    return streamUnresponsiveVoters()
+        .filter(voter -> voter.getRole() == NodeRole.FILE_SERVER)
         .map(ClockVoter::getName)
         .toList();
+  }
+
+  private Stream<ClockVoter> streamUnresponsiveVoters() {
+    return state.getClockVoters().stream()
+        .filter(voter -> findSample(voter, MAX_SAMPLE_AGE).isEmpty());
   }
 
   /**

@@ -99,6 +99,9 @@ public final class ClusterClock {
   /** The monotonic time that all readings of the last vote follow. */
   private long voteStartMicros;
 
+  /** The file servers whose clocks the last vote lacks. */
+  private List<String> unreadFileServerNames = List.of();
+
   /** As {@link #voteStartMicros}, for the last vote that has bounded the lag. */
   private long majorityVoteStartMicros = Long.MIN_VALUE;
 
@@ -384,6 +387,7 @@ public final class ClusterClock {
         .setMaxClusterTimeLagMicros(hasSynchronized() ? 0 : maxLagMicros)
         .setReportedTimeMicros(reportedLagMicros == 0 ? 0 : times.nowMicros() + reportedLagMicros)
         .setVoteStartMicros(Math.min(voteStartMicros, lastResponseMicros) - maxMonotonicLeadMicros)
+        .addAllUnreadFileServerNames(unreadFileServerNames)
         .setClusterTimeMicros(times.nowMicros())
         .setUptimeMicros(getUptimeMicros())
         .setErasureTimeMicros(times.erasureMicros())
@@ -525,6 +529,7 @@ public final class ClusterClock {
     OptionalLong startMicros = voters.findVoteStartMicros();
     if (startMicros.isPresent()) {
       voteStartMicros = startMicros.getAsLong();
+      unreadFileServerNames = voters.listUnresponsiveFileServerNames();
       jumpDetector.recordVote(voteStartMicros);
       reportedLagMicros =
           ClusterTimes.filterForwardStep(

@@ -26,6 +26,10 @@ final class PauseDetector {
     clocksByProcessName.put(processName, new Clock(clockId, bounds, pauseMicros));
   }
 
+  void clearReadings() {
+    clocksByProcessName.clear();
+  }
+
   long getPauseMicros(String processName) {
     Clock clock = clocksByProcessName.get(processName);
     return clock == null ? 0 : clock.pauseMicros();

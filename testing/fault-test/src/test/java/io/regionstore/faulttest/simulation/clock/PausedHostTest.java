@@ -162,6 +162,110 @@ class PausedHostTest extends ClockScenario {
     assertThat(script.get("row")).contains("without a master");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void stepsOfOneClockStopNoRequestWithoutMaster(int serverIndex) {
+    setRetention(SHORT_AGE_LIMIT);
+    script.put("row", "value");
+    killMasters();
+
+    for (int offsetSeconds : List.of(7_200, -7_200, 0, 2, 4, 6)) {
+      script
+          .cluster
+          .getNodes(Role.FILE_SERVER)
+          .get(serverIndex)
+          .setClockOffset(Duration.ofSeconds(offsetSeconds));
+      assertRequestsAreServed();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void fastClockStopsNoRequestWhileHalfOfRespondingHostsHaveIt(boolean hasFailover) {
+    setRetention(SHORT_AGE_LIMIT);
+    Node master = stopStandby();
+    restartMaster(master);
+    List<Node> addedNodes = addHostsUntilServersAreHalf();
+    var fastNodes = new ArrayList<>(script.cluster.getNodes(Role.FILE_SERVER));
+    fastNodes.add(script.cluster.getNodes(Role.REGION_SERVER).getFirst());
+    fastNodes.forEach(node -> node.setClockOffset(Duration.ofHours(2)));
+    script.simulation.runFor(Duration.ofSeconds(3));
+    assertRequestsAreServed();
+
+    var correctNodes = new ArrayList<>(script.cluster.getNodes(Role.REGION_SERVER));
+    correctNodes.removeAll(fastNodes);
+    correctNodes.stream().skip(fastNodes.size() - 1).forEach(node -> node.getProcess().kill());
+    script.simulation.runFor(Duration.ofSeconds(8));
+    if (hasFailover) {
+      restartMaster(master);
+    }
+
+    assertThat(addedNodes).anyMatch(node -> !node.getProcess().isAlive());
+    assertRequestsAreServed();
+  }
+
+  /** Asserts that a put and a get each take under 2 s of simulated time, for 10 rounds. */
+  private void assertRequestsAreServed() {
+    for (int index = 0; index < 10; index++) {
+      CompletableFuture<Void> put = script.table.put("row", FAMILY, "q", "value");
+      script.simulation.await(put, Duration.ofSeconds(2));
+      assertThat(script.simulation.await(script.table.get("row"), Duration.ofSeconds(2)))
+          .isPresent();
+      script.simulation.runFor(Duration.ofMillis(50));
+    }
+  }
+
+  @Test
+  void slowClocksOfFileServersHideNoPause() {
+    setRetention(SHORT_AGE_LIMIT);
+    script.cluster.getNodes(Role.FILE_SERVER).stream()
+        .skip(1)
+        .forEach(node -> node.setClockOffset(Duration.ofHours(-1)));
+    script.put("other", "value");
+    killMasters();
+    var pausedNodes = new ArrayList<>(script.cluster.getNodes(Role.REGION_SERVER));
+    pausedNodes.add(script.cluster.getNodes(Role.FILE_SERVER).getFirst());
+    pauseMachines(pausedNodes);
+
+    CompletableFuture<Void> put = script.table.put("row", FAMILY, "q", "value");
+    endPause();
+
+    script.await(put);
+    assertThat(script.get("row")).contains("value");
+  }
+
+  @Test
+  void voteWithoutFileServersDismissesNoPause() {
+    startPause(Pause.WITH_MASTERS);
+    NetworkRule rule = dropClockPolls();
+
+    CompletableFuture<Void> put = script.table.put("row", FAMILY, "q", "value");
+    script.simulation.runFor(Duration.ofSeconds(12));
+    rule.remove();
+    endPause();
+
+    script.await(put);
+    assertThat(script.get("row")).contains("value");
+  }
+
+  @Test
+  void suspendExplainsNoLaterCorrection() {
+    setRetention(Retention.keepFor(Duration.ofHours(1)));
+    List.copyOf(script.cluster.getNodes()).forEach(_ -> script.cluster.addNode(Role.REGION_SERVER));
+    script.simulation.runFor(Duration.ofSeconds(5));
+    // The vote follows the heartbeats before a poll has read the other boot clocks.
+    NetworkRule rule = dropClockPolls();
+    script.simulation.runFor(Duration.ofSeconds(2));
+    suspendMachines(Duration.ofHours(8));
+    rule.remove();
+    script.simulation.runFor(Duration.ofSeconds(5));
+    script.put("row", "value");
+
+    stepClocks(Duration.ofHours(12));
+
+    assertThat(script.get("row")).contains("value");
+  }
+
   /** The rows {@code counter} and {@code other} expire in the pause. */
   private void startPause(Pause pause) {
     setRetention(SHORT_AGE_LIMIT);
@@ -185,6 +289,13 @@ class PausedHostTest extends ClockScenario {
     confirmClock();
   }
 
+  private NetworkRule dropClockPolls() {
+    return script
+        .simulation
+        .getNetwork()
+        .dropMessages(NetworkRule.matchRequests(WallClockService.READ_WALL_CLOCK));
+  }
+
   private void killMasters() {
     script.cluster.getNodes(Role.MASTER).forEach(node -> node.getProcess().kill());
   }
@@ -196,10 +307,7 @@ class PausedHostTest extends ClockScenario {
     script.put("row", "expired");
     Node master = stopStandby();
     // The master learns of the pause from the heartbeats before it reads the other clocks.
-    script
-        .simulation
-        .getNetwork()
-        .dropMessages(NetworkRule.matchRequests(WallClockService.READ_WALL_CLOCK));
+    dropClockPolls();
 
     pauseMachines(List.of(master));
     if (isSuspend) {

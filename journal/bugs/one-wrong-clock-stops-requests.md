@@ -1,0 +1,25 @@
+# One wrong clock stops writes and reads
+
+An independent model tester found two regressions of [the check for a paused machine](paused-region-server-backdates-puts.md) on real processes. Neither was in a release.
+
+| trigger | effect | cause |
+| --- | --- | --- |
+| No master runs, and one file server's clock steps, slews, or is ahead at its first reading | All writes stopped for 10 s, again for each second of a slew. Puts and gets under an age limit stopped until a master returned | Any one clock's jump was a lag, and only a vote ended it |
+| One of three hosts is 2 hours ahead, and another goes down | Puts and gets under an age limit stopped until that host returned | Half of the responding hosts sufficed to report a lag, by their wall clocks alone |
+
+## Fix
+
+A pause of the region server moves the clocks of all running file servers alike. So a jump is that clock's error once at least two others, and more than have jumped, show cluster time in barriers that were sent after its detection (`PeerClockJumps`).
+One such clock is not enough, because a file server often shares the region server's machine.
+
+The master again needs most responding hosts to report a lag. Half suffice only as far as their monotonic clocks have measured a pause too.
+A new term has measured no earlier pause. So until it has had a majority, its vote dismisses no jump on a server that already has a confirmed time.
+
+## Cost
+
+If the region server pauses with two of its log's file servers, the third no longer ends that known issue.
+
+A jump still counts while only one other replica contradicts it and no master can decide, because the server observes the same after a pause together with that replica. That takes a clock that jumps, a file server that is down or wrong too, and no master with a majority since its start.
+A monotonic clock in the barrier's response could tell most such steps from a pause. That was not tried.
+
+Tests: `PausedHostTest#stepsOfOneClockStopNoRequestWithoutMaster`, `#fastClockStopsNoRequestWhileHalfOfRespondingHostsHaveIt`, and `ClockReplicaTest`.

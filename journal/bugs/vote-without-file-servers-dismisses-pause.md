@@ -1,0 +1,10 @@
+# A vote that lacks the file servers' clocks dismisses their evidence of a pause
+
+An independent model tester paused the machines of the master and the only region server for 25 s, and then cut the master off from the other hosts for 6 s. Under an age limit of 20 s, 119 of 239 acknowledged puts were missing.
+
+All three file servers [showed the pause](paused-region-server-backdates-puts.md) to the region server. But the vote of the two paused hosts reported no lag, and any later vote turned a jump into that clock's error.
+
+A heartbeat now names the file servers that its vote lacks (`unread_file_server_names`), and their jumps stay. The field is optional, and empty while all respond.
+Requiring a majority was rejected by reading: the paused hosts can be one, and one wrong clock beside one dead host would [stop requests](one-wrong-clock-stops-requests.md).
+
+Test: `PausedHostTest#voteWithoutFileServersDismissesNoPause`.
