@@ -32,6 +32,15 @@ class PeerPortProbeTest extends EnsembleFixture {
   }
 
   @Test
+  void probesOfFollowerExceedBacklogOfItsQuorumPort() {
+    formEnsemble();
+    int leaderIndex = ensemble.findLeader();
+    for (int probeIndex = 0; probeIndex < 100; probeIndex++) {
+      assertThat(listUnreachablePorts(leaderIndex, (leaderIndex + 1) % 3)).isEmpty();
+    }
+  }
+
+  @Test
   void reportsElectionPortThatRefusesConnections() {
     assertThat(probeStoppedFollower()).contains(2);
   }

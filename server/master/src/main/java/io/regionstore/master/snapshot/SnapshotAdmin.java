@@ -27,6 +27,7 @@ import io.regionstore.protocol.SnapshotHandle;
 import io.regionstore.protocol.SnapshotList;
 import io.regionstore.protocol.SnapshotPage;
 import io.regionstore.protocol.SnapshotSummary;
+import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.runtime.TaskLimiter;
@@ -132,31 +133,57 @@ public final class SnapshotAdmin {
     return store
         .read(
             () -> {
-              long tableId =
+              TableSchema schema =
                   TableIds.getRequestedTable(state, request.getTableName(), request.getTableId())
-                      .getSchema()
-                      .getTableId();
-              quota.checkCapacity(cause, state.getTableRegions(tableId));
-              return tableId;
+                      .getSchema();
+              quota.checkCapacity(cause, state.getTableRegions(schema.getTableId()));
+              return schema;
             })
-        .thenCompose(
-            tableId ->
-                regionAdmin
-                    .flushRegions(tableId)
-                    .thenCompose(
-                        _ -> copyLimiter.submit(() -> copyWithinQuota(request, cause, tableId))));
+        .thenCompose(schema -> flushAndCopy(request, cause, schema));
   }
 
-  private CompletableFuture<SnapshotSummary> copyWithinQuota(
-      CreateSnapshotRequest request, SnapshotSummary.Cause cause, long tableId) {
+  /** Starts again unless the families are those of {@code schema} until the commit. */
+  private CompletableFuture<SnapshotSummary> flushAndCopy(
+      CreateSnapshotRequest request, SnapshotSummary.Cause cause, TableSchema schema) {
+    return regionAdmin
+        .flushRegions(schema.getTableId())
+        .thenCompose(_ -> copyLimiter.submit(() -> copyWithinQuota(request, cause, schema)))
+        .thenCompose(
+            summary ->
+                summary
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(
+                        () ->
+                            flushAndWrite(
+                                request.toBuilder().setTableId(schema.getTableId()).build(),
+                                cause)));
+  }
+
+  private CompletableFuture<Optional<SnapshotSummary>> copyWithinQuota(
+      CreateSnapshotRequest request, SnapshotSummary.Cause cause, TableSchema flushedSchema) {
+    long tableId = flushedSchema.getTableId();
     Optional<SnapshotSummary> earlier = findEarlierAttempt(request);
     if (earlier.isPresent()) {
-      return store.read(earlier::get);
+      return store.read(() -> earlier);
     }
     quota.checkCapacity(cause, state.getTableRegions(tableId));
     tableQuota.checkSnapshotCapacity(cause, tableId);
     return writer.writeSnapshot(
-        tableId, (snapshot, edit) -> commitSnapshot(request, cause, snapshot, edit));
+        tableId,
+        (snapshot, edit) ->
+            hasSameFamilies(flushedSchema, snapshot.getSchema())
+                ? Optional.of(commitSnapshot(request, cause, snapshot, edit))
+                : Optional.empty());
+  }
+
+  /**
+   * A later drop or stricter rule would remove cells from the flushed rows, which lack the writes
+   * that replaced those cells. The last family id and the retired rules show a reverted change.
+   */
+  private static boolean hasSameFamilies(TableSchema earlier, TableSchema later) {
+    return earlier.getFamiliesList().equals(later.getFamiliesList())
+        && earlier.getLastFamilyId() == later.getLastFamilyId()
+        && earlier.getRetiredRulesCount() == later.getRetiredRulesCount();
   }
 
   private SnapshotSummary commitSnapshot(

@@ -33,6 +33,9 @@ final class DestructiveChanges {
 
   /** Returns true only if {@code current} expires every cell that {@code next} expires. */
   static boolean retainsAtLeast(RetentionRule next, RetentionRule current) {
+    if (next.equals(current)) {
+      return true;
+    }
     Predicate<RetentionRule> retainsCurrent = operand -> retainsAtLeast(operand, current);
     Predicate<RetentionRule> isRetainedByNext = operand -> retainsAtLeast(next, operand);
     if (next.hasAnyOf()) {

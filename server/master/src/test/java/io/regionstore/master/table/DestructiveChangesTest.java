@@ -20,7 +20,8 @@ class DestructiveChangesTest {
     "max_age_micros: 3, max_age_micros: 2",
     "max_versions: 2, any_of " + OPERANDS,
     "all_of " + OPERANDS + ", max_age_micros: 2",
-    "all_of " + OPERANDS + ", any_of " + OPERANDS
+    "all_of " + OPERANDS + ", any_of " + OPERANDS,
+    "all_of { rules { max_versions: 1 } rules { any_of " + OPERANDS + " } }, max_versions: 1"
   })
   void ordersRulesByWhatTheyRetain(String longerText, String shorterText) throws IOException {
     RetentionRule longer = TextFormat.parse(longerText, RetentionRule.class);

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** {@code ChangeStreamWorkload} covers splits, merges, moves and faults. */
@@ -156,6 +157,39 @@ class ChangeStreamTest {
   }
 
   @Test
+  void keepsOldestTokenOfNewStreamInMergeWithRegionOfDiscardedStream() {
+    script.splitAt("m");
+    script.put("a", "discarded");
+    script.await(script.admin.flushTable(TABLE));
+    for (Duration retention : List.of(Duration.ZERO, RETENTION)) {
+      script.await(
+          script.admin.alterTable(TABLE, List.of(new TableChange.SetChangeRetention(retention))));
+      script.simulation.runFor(Duration.ofSeconds(15));
+    }
+    script.put("z", "new");
+    token = getOldestToken();
+
+    mergeBothRegions();
+
+    assertThat(readValues()).containsExactly("new");
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void keepsUnreadOldestTokenInMergeWithRegionWhoseChangesHaveExpired() {
+    script.splitAt("m");
+    script.put("a", "expired");
+    script.await(script.admin.flushTable(TABLE));
+    script.simulation.runFor(RETENTION.plusSeconds(15));
+    script.put("z", "new");
+    token = getOldestToken();
+
+    mergeBothRegions();
+
+    assertExpired(token);
+  }
+
+  @Test
   void passesChangeFilesOnlyToDaughtersThatHaveTheirRows() {
     int splitCount = 20;
     for (int index = 10; index < 10 + splitCount; index++) {
@@ -273,6 +307,11 @@ class ChangeStreamTest {
 
   private ChangeToken getOldestToken() {
     return script.await(script.table.getOldestChangeToken(UNBOUNDED, UNBOUNDED));
+  }
+
+  private void mergeBothRegions() {
+    script.await(
+        script.admin.mergeRegions(script.findRegion("a").id(), script.findRegion("z").id()));
   }
 
   private void assertExpired(ChangeToken expiredToken) {

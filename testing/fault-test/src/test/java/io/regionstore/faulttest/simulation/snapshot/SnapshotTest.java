@@ -28,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Snapshots and clones in exact sequences of events. */
 class SnapshotTest {
@@ -106,6 +108,40 @@ class SnapshotTest {
     script.put("a", "new");
 
     assertThat(script.get("a")).contains("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hasRowWhoseOldCellIsPurgedAfterItsRegionHasFlushed(boolean isDrop) {
+    alterTable(new TableChange.AddFamily("old", Retention.KEEP_ALL));
+    script.splitAt("m");
+    script.moveRegion("z", script.findOtherServer(script.findOwner("a")));
+    script.await(script.table.put("a", "old", "q", "old"));
+    script.put("z", "slow");
+    script.simulation.runFor(Duration.ofMinutes(2));
+    Node slowOwner = script.findOwner("z");
+    NetworkRule lostFlushes =
+        script
+            .simulation
+            .getNetwork()
+            .dropMessages(
+                NetworkRule.matchRequests(ClusterMethods.MAINTAIN_TABLE)
+                    .and(message -> message.destination().equals(slowOwner.getAddress())));
+    var snapshot = script.createClient().getAsyncAdmin().createSnapshot(TABLE, SNAPSHOT);
+    script.simulation.runFor(Duration.ofSeconds(1));
+
+    script.put("a", "new");
+    TableChange change =
+        isDrop
+            ? new TableChange.DropFamily("old")
+            : new TableChange.SetRetention("old", Retention.keepFor(Duration.ofMinutes(1)));
+    script.await(script.admin.alterTable(TABLE, List.of(change), UndoMode.PURGE));
+    assertThat(snapshot).isNotDone();
+    lostFlushes.remove();
+    script.await(snapshot);
+
+    script.await(script.admin.cloneSnapshot(SNAPSHOT, CLONE));
+    assertThat(script.scanValues(CLONE)).containsExactly("new", "slow");
   }
 
   @Test
