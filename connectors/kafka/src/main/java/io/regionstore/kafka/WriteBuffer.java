@@ -22,6 +22,7 @@ import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,7 +44,7 @@ final class WriteBuffer {
     final RowMutation mutation;
     final long sizeBytes;
 
-    /** The index of the latest attempt among all rows of the bulk writer. */
+    /** The index of the latest attempt among all rows of the bulk writer. Negative if deferred. */
     long writeIndex;
 
     /** Whether the task has lost the record's partition, whose next owner writes it again. */
@@ -72,6 +73,10 @@ final class WriteBuffer {
   private long startedWriteCount;
   private long completedWriteCount;
   private long nextResendNanos = System.nanoTime();
+  private long deferredRowCount;
+
+  /** The cause of a resend that has not started yet. */
+  private @Nullable RegionStoreException resendCause;
 
   /** An attempt that is due while {@code isSuspended} fails unsent, and its row is resent later. */
   WriteBuffer(OperatorClient client, String tableName, BooleanSupplier isSuspended) {
@@ -88,10 +93,19 @@ final class WriteBuffer {
     return sizeBytes;
   }
 
-  /** Starts the write of a row. Its outcome is observed only after {@link #startFlush}. */
+  /**
+   * Starts the write of a row. Its outcome is observed only after {@link #startFlush}. A resend
+   * waits until no write is in flight, so meanwhile a new row is deferred, and counts as failed.
+   */
   void addRow(SinkRecord record, RowMutation mutation) {
     var row = new PendingRow(record, mutation);
-    startWrite(row);
+    if (resendCause == null) {
+      startWrite(row);
+    } else {
+      deferredRowCount++;
+      row.writeIndex = -deferredRowCount;
+      failuresByWriteIndex.put(row.writeIndex, resendCause);
+    }
     rows.add(row);
     sizeBytes += row.sizeBytes;
   }
@@ -171,8 +185,10 @@ final class WriteBuffer {
 
   private void resendRowsIfDue(RegionStoreException failure) {
     if (completedWriteCount < startedWriteCount || System.nanoTime() - nextResendNanos < 0) {
+      resendCause = failure;
       return;
     }
+    resendCause = null;
     LOGGER.warn("Resending {} rows after a failure: {}", rows.size(), failure.getMessage());
     nextResendNanos = System.nanoTime() + MIN_RESEND_INTERVAL.toNanos();
     for (PendingRow row : rows) {

@@ -439,6 +439,29 @@ class SinkTaskTest {
   }
 
   @Test
+  void resendsFailedRowWhileEveryPollHasNewRecords() throws InterruptedException {
+    startTaskWithConsumer();
+    Thread.sleep(OwnershipGuard.MAX_CALL_INTERVAL);
+    workerConsumer.failure = new RebalanceInProgressException();
+    task.put(List.of(createRecord(PARTITION, 0, "steady-first", TIME_MILLIS, 1)));
+    assertThat(getCommittableOffset(1)).isZero();
+    workerConsumer.failure = null;
+
+    var nextOffset = new AtomicInteger(1);
+    await()
+        .pollInSameThread()
+        .until(
+            () -> {
+              int offset = nextOffset.getAndIncrement();
+              task.put(List.of(createRecord(PARTITION, offset, "steady", TIME_MILLIS, offset)));
+              return client.getTable(NAME).get("steady-first#" + TIME_MILLIS).isPresent();
+            });
+
+    pollUntilCommittable(nextOffset.get());
+    assertThat(getValues("steady")).containsExactly(Integer.toString(nextOffset.get() - 1));
+  }
+
+  @Test
   void writesAfterPauseOnceBrokerHasConfirmedMembership() throws InterruptedException {
     startTaskWithConsumer();
     Thread.sleep(OwnershipGuard.MAX_CALL_INTERVAL);
