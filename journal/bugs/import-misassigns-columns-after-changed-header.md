@@ -9,7 +9,11 @@ The check for a second header required exactly the first one's names and field c
 ## Fix
 
 A record stops the import if it has the names of all key columns and at least two of the header's names, and either the key names keep their indexes or most of its fields are names.
-The key names alone were rejected as the test, because a column `kind` can hold `van`. So a second header that shares only one name is still read as a row.
+The key names alone were rejected as the test, because a column `kind` can hold `van`. That rule [stopped valid files](import-stops-at-row-that-resembles-header.md), and missed a header that shares only one name. Such a header is now recognized if it has text where every earlier record has a digit.
+
+## What remains
+
+Without such a column, `name,shift` after `Kim,north` cannot be told from a row, such as `word,Wort` in a dictionary. It is read as one.
 
 ## Cost
 
@@ -17,4 +21,4 @@ A real row that meets the test stops the import too. The time was not measured.
 
 ## Tests
 
-`ImporterTest#stopsAtHeaderWithOtherColumns` and `#acceptsValuesThatEqualColumnNames`.
+`ImporterTest#stopsAtHeaderWithOtherColumns` and `#acceptsValuesThatEqualColumnNames`. `#stopsAtHeaderThatSharesOneNameAmongRecordsWithoutDigits` is an expected failure.

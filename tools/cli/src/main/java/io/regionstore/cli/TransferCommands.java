@@ -102,6 +102,11 @@ final class TransferCommands {
     private boolean hasEscapes;
 
     @Option(
+        names = "--single-header",
+        description = "Import a CSV record that resembles a header with other columns as a row.")
+    private boolean hasSingleHeader;
+
+    @Option(
         names = "--max-errors",
         paramLabel = "N",
         converter = ParsingConverter.ToCount.class,
@@ -118,7 +123,7 @@ final class TransferCommands {
         names = "--load-id",
         paramLabel = "ID",
         description =
-            "With --bulk, skip what an import of the same rows has loaded under this id. Default: a new id, which is printed.")
+            "With --bulk, skip what an import of the same input has loaded under this id. Default: a new id, which is printed.")
     private String loadId = "";
 
     @Option(
@@ -189,6 +194,7 @@ final class TransferCommands {
           timestamps,
           encoding,
           hasEscapes,
+          hasSingleHeader,
           maxErrorCount);
     }
 

@@ -42,6 +42,10 @@ final class ColumnMapping {
     return options.isExport();
   }
 
+  boolean hasSingleHeader() {
+    return options.hasSingleHeader();
+  }
+
   /** Returns the key columns and the timestamp column, none of which becomes a cell. */
   List<String> getRequiredColumns() {
     return requiredColumns;

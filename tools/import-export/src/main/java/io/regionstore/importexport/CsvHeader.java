@@ -91,32 +91,14 @@ record CsvHeader(
         .allMatch(index -> hasNameAt(fields, index));
   }
 
-  /**
-   * Returns whether {@code fields} are another header, as of a concatenated file. They have all
-   * {@code keyNames} and at least two names of this one. Since values can equal names, the key
-   * names must keep their indexes, or most of the fields must be names.
-   */
-  boolean isReplacedBy(List<String> fields, List<String> keyNames) {
-    List<Integer> keyIndexes = keyNames.stream().map(names::indexOf).toList();
-    if (!keyIndexes.stream()
-            .allMatch(index -> hasNameAt(fields, index) || hasName(fields, names.get(index)))
-        || isRepeatedBy(fields)) {
-      return false;
-    }
-    long nameCount = names.stream().filter(name -> hasName(fields, name)).count();
-    return nameCount >= 2
-        && (keyIndexes.stream().allMatch(index -> hasNameAt(fields, index))
-            || 2 * nameCount > fields.stream().filter(field -> !field.isBlank()).count());
-  }
-
   /** An unnamed column equals a blank or absent field. */
-  private boolean hasNameAt(List<String> fields, int index) {
+  boolean hasNameAt(List<String> fields, int index) {
     String field = index < fields.size() ? fields.get(index) : "";
     String name = index < names.size() ? names.get(index) : "";
     return isSameName(field, name) || (field.isBlank() && name.equals(formatPositionalName(index)));
   }
 
-  private static boolean hasName(List<String> fields, String name) {
+  static boolean hasName(List<String> fields, String name) {
     return !name.isEmpty() && fields.stream().anyMatch(field -> isSameName(field, name));
   }
 

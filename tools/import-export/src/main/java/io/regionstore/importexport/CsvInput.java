@@ -43,6 +43,7 @@ final class CsvInput {
 
   private final ColumnMapping mapping;
   private final CsvHeader header;
+  private final LaterHeaderDetector laterHeaders;
   private final CellRecordBuffer cellRecords;
   private final Map<String, Integer> indexesByName = new HashMap<>();
   private final List<ValueColumn> valueColumns = new ArrayList<>();
@@ -73,6 +74,7 @@ final class CsvInput {
     this.cellRecords = new CellRecordBuffer(consumer);
     this.mapping = mapping;
     this.header = header;
+    this.laterHeaders = new LaterHeaderDetector(header, listFieldNames(mapping));
     this.indexColumnCount = (int) header.names().stream().takeWhile(String::isEmpty).count();
     this.namedFieldCount =
         (int) header.names().reversed().stream().dropWhile(String::isEmpty).count();
@@ -236,9 +238,9 @@ final class CsvInput {
                   firstFieldCount,
                   getLineNumber(record)));
     }
-    if (header.isReplacedBy(record.getFields(), listFieldNames(mapping))) {
+    if (!mapping.hasSingleHeader() && !laterHeaders.acceptRecord(record.getFields())) {
       throw new IllegalArgumentException(
-          "line %d is a header with the columns in another order, or with other columns. Nothing from there on was imported: import that part as a file of its own"
+          "line %d is a header with the columns in another order, or with other columns. Nothing from there on was imported: import that part as a file of its own, or give --single-header if the line is a row"
               .formatted(getLineNumber(record)));
     }
   }

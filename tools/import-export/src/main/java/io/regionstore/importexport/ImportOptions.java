@@ -14,6 +14,7 @@ import java.util.List;
  * @param timestampColumn empty if the server assigns the timestamps, or the file is an export
  * @param encoding applies unless the file starts with a byte order mark
  * @param hasEscapes whether {@code \xNN} is one byte. It always is in an exported file
+ * @param hasSingleHeader whether a CSV record that resembles another header is a row
  * @param maxErrorCount the number of bad rows after which reading stops
  */
 public record ImportOptions(
@@ -24,6 +25,7 @@ public record ImportOptions(
     TimestampOptions timestamps,
     Charset encoding,
     boolean hasEscapes,
+    boolean hasSingleHeader,
     int maxErrorCount) {
   public static final int DEFAULT_MAX_ERROR_COUNT = 100;
 
@@ -37,6 +39,7 @@ public record ImportOptions(
         TimestampOptions.DEFAULT,
         StandardCharsets.UTF_8,
         /* hasEscapes= */ false,
+        /* hasSingleHeader= */ false,
         DEFAULT_MAX_ERROR_COUNT);
   }
 

@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ImporterTest {
   private final List<String> rows = new ArrayList<>();
   private final List<String> messages = new ArrayList<>();
+  private boolean hasSingleHeader;
 
   @ParameterizedTest
   @ValueSource(
@@ -120,7 +122,11 @@ class ImporterTest {
         "van,fuel,speed,",
         "VAN,speed,battery",
         "van,speed,battery,fuel",
-        "van,a,b,c,d,fuel"
+        "van,a,b,c,d,fuel",
+        "van,speed,2027",
+        ",van,speed,fuel",
+        "van,battery,co2",
+        "battery,van,tire"
       })
   void stopsAtHeaderWithOtherColumns(String header) {
     assertThatThrownBy(() -> readColumns("van,speed,fuel\nv1,1,2\n" + header + "\nv2,3,4\n", "van"))
@@ -134,6 +140,44 @@ class ImporterTest {
 
     assertThat(rows)
         .containsExactly("v1 kind=van alert=speed speed=80", "van kind=car alert=none speed=7");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          email     | email,phone,first,second;kim,555-0100,phone,email;ada,,email,phone
+          word,next | word,next,count;a,van,12;next,word,57;word,next,3
+          word,next | word,next,time;word,next,2027-01-05T08:00:05Z
+          word      | word,translation;wood,Holz;word,Wort
+          id        | id,ID,x;a,b,c;id,1,1
+          """)
+  void acceptsRowsThatResembleHeader(String keyColumns, String lines) throws IOException {
+    readColumns(lines.replace(';', '\n') + "\n", keyColumns);
+
+    assertThat(messages).isEmpty();
+    assertThat(rows).hasSize(lines.split(";", -1).length - 1);
+  }
+
+  @Test
+  void acceptsAmbiguousRowOnlyWithSingleHeader() throws IOException {
+    String text = "word,next,kind\nnext,word,noun\n";
+    assertThatThrownBy(() -> readColumns(text, "word,next"))
+        .hasMessageContaining("--single-header");
+
+    hasSingleHeader = true;
+    readColumns(text, "word,next");
+
+    assertThat(rows).containsExactly("next#word kind=noun");
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void stopsAtHeaderThatSharesOneNameAmongRecordsWithoutDigits() throws IOException {
+    readColumns("name,depot\nKim,north\nname,shift\nAda,late\n", "name");
+
+    assertThat(rows).containsExactly("Kim depot=north", "name depot=shift", "Ada depot=late");
   }
 
   @Test
@@ -188,6 +232,7 @@ class ImporterTest {
                 TimestampOptions.DEFAULT,
                 StandardCharsets.UTF_8,
                 true,
+                hasSingleHeader,
                 100),
             List.of("f"));
 
@@ -356,18 +401,19 @@ class ImporterTest {
     assertThat(messages).singleElement().asString().doesNotContain("Feature", "enabl", "Source");
   }
 
-  private void readColumns(String text, String keyColumn, String... skippedColumns)
+  private void readColumns(String text, String keyColumns, String... skippedColumns)
       throws IOException {
     Importer.readRecords(
         new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)),
         new ImportOptions(
-            List.of(keyColumn),
+            List.of(keyColumns.split(",")),
             List.of(skippedColumns),
             "",
             "",
             TimestampOptions.DEFAULT,
             StandardCharsets.UTF_8,
             false,
+            hasSingleHeader,
             100),
         List.of("f"),
         new RecordingConsumer(row -> rows.add(formatRow(row)), messages));
@@ -388,6 +434,7 @@ class ImporterTest {
             TimestampOptions.DEFAULT,
             encoding,
             false,
+            hasSingleHeader,
             100),
         List.of("f"),
         new RecordingConsumer(row -> rows.add(formatRow(row)), messages));
