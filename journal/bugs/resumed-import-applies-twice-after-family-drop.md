@@ -12,7 +12,7 @@ The checksum is a sum of each row's SHA-256, with the families' names. The first
 
 The schema's family ids were rejected: they differ from 0.4.0's indexes after any drop, and change when a family is added again.
 
-A load that 0.4.0 has begun still applies twice if its families' indexes or the order of its rows change. So does one that a command of 0.4.0 resumes after a later release has begun it.
+That checksum still depended on which records the table accepts, so it [no longer forms the id](resumed-import-applies-twice-after-record-turns-bad.md). A load that a command of 0.4.0 resumes after a later release has begun it applies twice.
 
 ## Cost
 
@@ -22,4 +22,4 @@ On real processes, the new command skipped a load of 0.4.0's command, on cluster
 
 ## Tests
 
-`TransferCommandsTest#bulkImportAppliesOnceAfterChangeOfFamilies`, `#bulkImportAppliesOnceInAnyOrderOfRows` and `#bulkImportResumesLoadOfEarlierRelease`. `#bulkImportResumesLoadOfEarlierReleaseAfterChangeOfRowsOrFamilies` is an expected failure.
+`TransferCommandsTest#bulkImportAppliesOnceAfterChangeOfFamilies`, `#bulkImportAppliesOnceInAnyOrderOfRows` and `#bulkImportResumesLoadOfEarlierRelease`.

@@ -17,8 +17,14 @@ public final class LoadFile {
 
   private final LoadFileContent content;
   private final long creationTimeMicros;
+  private final long rowChecksum;
 
   LoadFile(LoadFileContent content, long creationTimeMicros) {
+    this(content, creationTimeMicros, /* rowChecksum= */ 0);
+  }
+
+  private LoadFile(LoadFileContent content, long creationTimeMicros, long rowChecksum) {
+    this.rowChecksum = rowChecksum;
     this.content = content;
     this.creationTimeMicros = creationTimeMicros;
   }
@@ -59,6 +65,20 @@ public final class LoadFile {
   @InternalApi
   public long getCreationTimeMicros() {
     return creationTimeMicros;
+  }
+
+  /**
+   * Returns a copy that a region rejects if it has loaded a file with the same load id and another
+   * {@code rowChecksum}. 0 is none, and {@link #toByteArray} omits it.
+   */
+  @InternalApi
+  public LoadFile withRowChecksum(long rowChecksum) {
+    return new LoadFile(content, creationTimeMicros, rowChecksum);
+  }
+
+  @InternalApi
+  public long getRowChecksum() {
+    return rowChecksum;
   }
 
   @InternalApi

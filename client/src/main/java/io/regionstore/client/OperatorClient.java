@@ -59,8 +59,18 @@ public interface OperatorClient extends RegionStoreClient {
       long maxBufferedBytes,
       Consumer<RowFailure> failureListener);
 
+  /** The result of {@link #probeLoad}. */
+  enum LoadStatus {
+    APPLIED,
+    NOT_APPLIED,
+    /** As {@link #NOT_APPLIED}, but a load of release 0.4.0 with another id starts at the key. */
+    AT_START_OF_LEGACY_LOAD,
+    /** As {@link #NOT_APPLIED}, but such a load has covered the key and lower ones. */
+    INSIDE_LEGACY_LOAD
+  }
+
   /** Returns whether a file of the load {@code loadId} has covered {@code key}, and blocks. */
-  boolean isKeyLoaded(String tableName, long loadId, long creationTimeMicros, byte[] key);
+  LoadStatus probeLoad(String tableName, long loadId, long creationTimeMicros, byte[] key);
 
   /** Calls an idempotent {@code method} of the active master, with retries. */
   <Q, R> CompletableFuture<R> callMaster(RpcMethod<Q, R> method, Q request, boolean isWrite);

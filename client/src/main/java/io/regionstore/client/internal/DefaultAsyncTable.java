@@ -17,6 +17,7 @@ import io.regionstore.client.Condition;
 import io.regionstore.client.InvalidRequestException;
 import io.regionstore.client.LoadAttempts;
 import io.regionstore.client.LoadFile;
+import io.regionstore.client.OperatorClient.LoadStatus;
 import io.regionstore.client.PageReader;
 import io.regionstore.client.RequestRefusedException;
 import io.regionstore.client.Row;
@@ -197,7 +198,7 @@ final class DefaultAsyncTable implements AsyncTable {
         context, writer, caller, writerScope, maxBufferedBytes, failureListener);
   }
 
-  CompletableFuture<Boolean> probeLoad(long loadId, long creationTimeMicros, byte[] key) {
+  CompletableFuture<LoadStatus> probeLoad(long loadId, long creationTimeMicros, byte[] key) {
     return submitOperation(
         key.length, scope -> LoadProbe.start(router, loadId, creationTimeMicros, key, scope));
   }

@@ -217,7 +217,7 @@ public final class DefaultClient implements GatewayClient, OperatorClient {
   }
 
   @Override
-  public boolean isKeyLoaded(String tableName, long loadId, long creationTimeMicros, byte[] key) {
+  public LoadStatus probeLoad(String tableName, long loadId, long creationTimeMicros, byte[] key) {
     return caller.awaitRead(
         () ->
             getCachedTable(tableName, CallerIdentity.SELF)

@@ -54,6 +54,24 @@ public final class LoadedRanges {
         .min(START_ORDER);
   }
 
+  /** Returns whether {@code loadId} has another checksum than {@code rowChecksum}. 0 is unknown. */
+  public static boolean hasOtherRows(RegionRecord record, long loadId, long rowChecksum) {
+    return rowChecksum != 0
+        && record.getLoadedRangesList().stream()
+            .filter(loaded -> loaded.getLoadId() == loadId && loaded.getRowChecksum() != 0)
+            .anyMatch(loaded -> loaded.getRowChecksum() != rowChecksum);
+  }
+
+  /** Returns the start keys of the ranges with {@code key} that release 0.4.0 may have loaded. */
+  public static List<ByteString> listLegacyStartKeys(RegionRecord record, ByteString key) {
+    return record.getLoadedRangesList().stream()
+        .filter(loaded -> !loaded.hasDiscardedLoads() && KeyRange.of(loaded).contains(key))
+        .filter(loaded -> loaded.getCreationTimeMicros() == 0 && loaded.getRowChecksum() == 0)
+        .map(LoadedRange::getStartKey)
+        .distinct()
+        .toList();
+  }
+
   /** Returns whether the load of {@code requested} may have had a discarded range in its keys. */
   public static boolean mayBeDiscarded(RegionRecord record, LoadedRange requested) {
     return record.getLoadedRangesList().stream()
@@ -85,6 +103,7 @@ public final class LoadedRanges {
   /** Returns whether {@code lower} and {@code upper} are adjacent ranges of one load. */
   static boolean isContinuedBy(LoadedRange lower, LoadedRange upper) {
     return lower.getLoadId() == upper.getLoadId()
+        && lower.getRowChecksum() == upper.getRowChecksum()
         && !lower.getEndKey().isEmpty()
         && lower.getEndKey().equals(upper.getStartKey());
   }

@@ -172,27 +172,94 @@ class TransferCommandsTest {
 
   @Test
   void bulkImportResumesLoadOfEarlierRelease() throws IOException {
-    assertThat(resumeLoadOfEarlierRelease("upgraded", "van,q\nz,1\na,1\n", "--add-family g"))
-        .containsExactly("z");
+    resumeLoadOfEarlierRelease("upgraded", "van,q\nz,1\na,1\n", "--add-family g").expectSuccess();
+
+    assertThat(cluster.queryField("scan upgraded", "key")).containsExactly("z");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--add-family", "--drop-family"})
+  void bulkImportRejectsRepetitionThatAcceptsOtherRecords(String change) throws IOException {
+    String name = "records" + change;
+    String families =
+        change.equals("--add-family") ? "--family e --family f" : "--family f --family g";
+    cluster.execute("table create %s %s".formatted(name, families)).expectSuccess();
+    String rows = "{'k':'a','g:q':1}\n{'k':'b','f:q':1}\n{'k':'c','g:q':1}\n{'k':'d','f:q':1}\n";
+    String command =
+        "import %s %s --key-columns k --bulk --load-id first"
+            .formatted(name, writeFile(rows.replace('\'', '"')));
+    cluster.execute(command);
+    cluster.execute("delete %s b".formatted(name)).expectSuccess();
+    cluster.execute("table alter %s %s g".formatted(name, change)).expectSuccess();
+
+    assertThat(cluster.execute(command).errors()).contains("had other rows");
+    assertThat(cluster.queryField("scan " + name, "key")).containsExactly("d");
   }
 
   @Test
-  @Tag("expected-failure")
-  void bulkImportResumesLoadOfEarlierReleaseAfterChangeOfRowsOrFamilies() throws IOException {
-    assertThat(resumeLoadOfEarlierRelease("upgraded-rows", "van,q\na,1\nz,1\n", "--add-family g"))
-        .containsExactly("a", "z");
-    assertThat(
+  void bulkImportRejectsGeneratedLoadIdWithAnotherInput() throws IOException {
+    cluster.execute("table create corrected --family f").expectSuccess();
+    String command = "import corrected %s --key-columns van --bulk";
+    String rows = "van,q\na,1\nz,1\n";
+    String errors = cluster.execute(command.formatted(writeFile(rows))).errors();
+    command += errors.replaceAll("(?s).*( --load-id \\S+).*", "$1");
+    cluster.execute("delete corrected a").expectSuccess();
+
+    assertThat(cluster.execute(command.formatted(writeFile(rows))).errors())
+        .contains("2 row(s) were skipped");
+    cluster
+        .execute(command.formatted(writeFile(rows + "m,1\n")))
+        .expectError(1, "had another input");
+    assertThat(cluster.queryField("scan corrected", "key")).containsExactly("z");
+  }
+
+  @Test
+  void bulkImportRejectsLoadOfEarlierReleaseAfterChangeOfRowsOrFamilies() throws IOException {
+    List<CommandResult> results =
+        List.of(
+            resumeLoadOfEarlierRelease("upgraded-rows", "van,q\na,1\nz,1\n"),
+            resumeLoadOfEarlierRelease("upgraded-bad", "van,q\na,1\nz,1,\n"),
             resumeLoadOfEarlierRelease(
                 "upgraded-families",
                 "van,q\nz,1\na,1\n",
                 "--add-family g",
                 "--drop-family f",
-                "--add-family f"))
-        .containsExactly("a", "z");
+                "--add-family f"));
+
+    assertThat(results).allMatch(result -> result.errors().contains("a load of release 0.4.0"));
+    for (String name : List.of("upgraded-rows", "upgraded-bad", "upgraded-families")) {
+      assertThat(cluster.queryField("scan " + name, "key")).isEmpty();
+    }
   }
 
-  /** Returns the table's keys. The row that the first attempt has loaded is deleted in between. */
-  private List<String> resumeLoadOfEarlierRelease(String name, String rows, String... changes)
+  @Test
+  void bulkImportInsideLoadOfEarlierReleaseIsRejectedOnlyWithBadRecord() throws IOException {
+    cluster.execute("table create upgraded-inside --family f").expectSuccess();
+    try (var client = RegionStoreClient.connect(cluster.getSeeds())) {
+      var builder = new LoadFileBuilder(1, List.of("f"), client.getTable("upgraded-inside")::load);
+      for (byte key : new byte[] {'b', 'y'}) {
+        builder.addPackedCells(new byte[] {key}, packCell(), packCell().length);
+      }
+      builder.finish();
+    }
+    String command = "import upgraded-inside %s --key-columns van --bulk --load-id second";
+
+    assertThat(cluster.execute(command.formatted(writeFile("van,q\ny,1\nb,1,\n"))).errors())
+        .contains("a load of release 0.4.0");
+    cluster.execute(command.formatted(writeFile("van,q\nc,1\n"))).expectSuccess();
+  }
+
+  /** The record of the key 0 was bad when the earlier release began the load. */
+  @Test
+  @Tag("expected-failure")
+  void bulkImportRecognizesLoadOfEarlierReleaseAfterLowestRecordTurnsValid() throws IOException {
+    resumeLoadOfEarlierRelease("upgraded-lowest", "van,q\nz,1\na,1\n0,1\n").expectSuccess();
+
+    assertThat(cluster.queryField("scan upgraded-lowest", "key")).containsExactly("0", "a", "z");
+  }
+
+  /** The row that the first attempt has loaded is deleted in between. */
+  private CommandResult resumeLoadOfEarlierRelease(String name, String rows, String... changes)
       throws IOException {
     cluster.execute("table create %s --family f".formatted(name)).expectSuccess();
     var checksum = new CRC32C();
@@ -216,12 +283,9 @@ class TransferCommandsTest {
     for (String change : changes) {
       cluster.execute("table alter %s %s".formatted(name, change)).expectSuccess();
     }
-    cluster
-        .execute(
-            "import %s %s --key-columns van --family f --bulk --load-id first"
-                .formatted(name, writeFile(rows)))
-        .expectSuccess();
-    return cluster.queryField("scan " + name, "key");
+    return cluster.execute(
+        "import %s %s --key-columns van --family f --bulk --load-id first"
+            .formatted(name, writeFile(rows)));
   }
 
   @ParameterizedTest

@@ -7,6 +7,7 @@ import io.regionstore.client.LoadAttempts;
 import io.regionstore.client.LoadFile;
 import io.regionstore.client.LoadFileBuilder;
 import io.regionstore.client.OperatorClient;
+import io.regionstore.client.OperatorClient.LoadStatus;
 import io.regionstore.client.RegionStoreException;
 import io.regionstore.client.Retention;
 import io.regionstore.client.Table;
@@ -43,6 +44,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
 /**
@@ -53,6 +55,8 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
   /** A repeated load applies once, so it may outwait compactions that exceed its timeout. */
   private static final int MAX_ATTEMPT_COUNT = 10;
 
+  private static final Pattern GENERATED_ID = Pattern.compile(".+/input-[0-9a-f]{16}");
+
   private final OperatorClient client;
   private final Table table;
   private final TableDefinition definition;
@@ -61,8 +65,8 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
   private final RowSorter sorter;
   private final ByteWriter packedCells = new ByteWriter(0);
 
-  /** A sum of digests, which neither the order of the rows nor a change of the table affects. */
-  private long inputChecksum;
+  /** A sum of the accepted rows' digests, which their order does not affect. */
+  private long rowChecksum;
 
   private final MessageDigest rowDigest = createDigest();
 
@@ -158,7 +162,7 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
     Limits.checkLength("row", packedCells.getLength(), Limits.MAX_MUTATION_BYTES);
     packedChecksum.update(row.key());
     packedChecksum.update(packedCells.getArray(), 0, packedCells.getLength());
-    updateInputChecksum(row.key(), cells);
+    updateRowChecksum(row.key(), cells);
     if (recordCount == 0 || Arrays.compareUnsigned(row.key(), minKey) < 0) {
       minKey = row.key();
     }
@@ -175,7 +179,7 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
   }
 
   /** {@code cells} are sorted within each family. This method reorders the families. */
-  private void updateInputChecksum(byte[] key, Cell[] cells) {
+  private void updateRowChecksum(byte[] key, Cell[] cells) {
     Arrays.sort(cells, Comparator.comparing(Cell::family));
     checksumInput.truncate(0);
     checksumInput.writeField(key);
@@ -187,7 +191,7 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
       checksumInput.writeField(cell.value());
     }
     rowDigest.update(checksumInput.getArray(), 0, checksumInput.getLength());
-    inputChecksum += ByteBuffer.wrap(rowDigest.digest()).getLong();
+    rowChecksum += ByteBuffer.wrap(rowDigest.digest()).getLong();
   }
 
   /** A CRC is linear, so a sum of CRCs would often survive a swap of two rows' values. */
@@ -235,20 +239,22 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
   }
 
   /** Loads nothing if too many errors have stopped the reading. */
-  Importer.Result loadRows() {
+  Importer.Result loadRows(long inputFingerprint) {
     if (getStopLineNumber() != 0) {
       reportNote("no row was loaded");
       return new Importer.Result(0, getErrorCount(), getStopLineNumber());
     }
+    String inputSuffix = "/input-%016x".formatted(inputFingerprint);
     String loadId =
         bulkOptions.loadId().isEmpty()
-            ? Instant.now().truncatedTo(ChronoUnit.MILLIS) + "/" + UUID.randomUUID()
+            ? Instant.now().truncatedTo(ChronoUnit.MILLIS) + "/" + UUID.randomUUID() + inputSuffix
             : bulkOptions.loadId();
+    long storedLoadId = selectLoadId(loadId, inputSuffix);
     reportNote(
         "to resume this load after an interruption, repeat the command with --load-id " + loadId);
     var builder =
         new LoadFileBuilder(
-            selectLoadId(loadId),
+            storedLoadId,
             parseCreationTimeMicros(loadId),
             families,
             listVersionLimits(),
@@ -334,20 +340,43 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
             failure));
   }
 
-  /** A load that 0.4.0 has begun keeps its id. That release loads the lowest key first. */
-  private long selectLoadId(String loadId) {
-    long packedId = computeLoadId(packedChecksum.getValue(), loadId);
-    return !bulkOptions.loadId().isEmpty()
-            && recordCount > 0
-            && client.isKeyLoaded(
-                table.getName(), packedId, parseCreationTimeMicros(loadId), minKey)
-        ? packedId
-        : computeLoadId(inputChecksum, loadId);
+  /**
+   * Returns the id under which regions record the load. It depends on the input's text, and not on
+   * which records are accepted, so a repetition finds it after any change of the table.
+   */
+  private long selectLoadId(String loadId, String inputSuffix) {
+    long storedLoadId = hashIdentity(loadId + inputSuffix);
+    if (GENERATED_ID.matcher(loadId).matches()) {
+      if (!loadId.endsWith(inputSuffix)) {
+        throw new IllegalArgumentException(
+            "load %s had another input. To add all rows, which undoes later writes to them, omit --load-id"
+                .formatted(loadId));
+      }
+      return storedLoadId;
+    }
+    if (recordCount == 0 || probeLoad(storedLoadId, loadId) == LoadStatus.APPLIED) {
+      return storedLoadId;
+    }
+    // A load that 0.4.0 has begun keeps its id.
+    long legacyLoadId =
+        hashIdentity("%d %d %s".formatted(packedChecksum.getValue(), recordCount, loadId));
+    LoadStatus status = probeLoad(legacyLoadId, loadId);
+    // A bad record may have the key at which that release started.
+    if (status == LoadStatus.AT_START_OF_LEGACY_LOAD
+        || (status == LoadStatus.INSIDE_LEGACY_LOAD && getErrorCount() > 0)) {
+      throw new IllegalArgumentException(
+          "a load of release 0.4.0 has covered the input's lowest key, and may be load %s with other rows or families. To add all rows, which undoes later writes to them, omit --load-id"
+              .formatted(loadId));
+    }
+    return status == LoadStatus.APPLIED ? legacyLoadId : storedLoadId;
   }
 
-  /** Other rows get another id, so that a reused {@code --load-id} cannot skip them. */
-  private long computeLoadId(long checksum, String loadId) {
-    String identity = "%d %d %s".formatted(checksum, recordCount, loadId);
+  /** Every release loads the lowest key first. */
+  private LoadStatus probeLoad(long storedLoadId, String loadId) {
+    return client.probeLoad(table.getName(), storedLoadId, parseCreationTimeMicros(loadId), minKey);
+  }
+
+  private static long hashIdentity(String identity) {
     UUID hash = UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8));
     return hash.getMostSignificantBits() ^ hash.getLeastSignificantBits();
   }
@@ -357,7 +386,9 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
     progress.redrawLine(() -> "loading: %d%%".formatted(100 * sortedRecordCount / recordCount));
     int[] rowCounts = rowCountsOfKeys.stream().mapToInt(Integer::intValue).toArray();
     rowCountsOfKeys.clear();
-    runningLoad = CompletableFuture.runAsync(() -> countRows(file, rowCounts, loadFile(file)));
+    runningLoad =
+        CompletableFuture.runAsync(
+            () -> countRows(file, rowCounts, loadFile(file.withRowChecksum(rowChecksum))));
   }
 
   /** {@code rowCounts} has an element for each key of {@code file}. */

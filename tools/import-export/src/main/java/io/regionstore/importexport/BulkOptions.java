@@ -5,7 +5,7 @@ import java.nio.file.Path;
 /**
  * How to import a file by a bulk load.
  *
- * @param loadId an import with the same id and the same rows skips what this one has loaded. If it
+ * @param loadId an import with the same id and the same input skips what this one has loaded. If it
  *     is empty, the import generates one
  * @param temporaryDirectory holds the sorted runs, which are a little larger than the rows
  */

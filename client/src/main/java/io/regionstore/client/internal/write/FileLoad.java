@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 public final class FileLoad extends RangeWrite {
   private final LoadFileContent file;
   private final long creationTimeMicros;
+  private final long rowChecksum;
   private final LoadAttempts attempts;
   private LoadRequest.Mode mode = LoadRequest.Mode.CHECK_IF_DIVIDED;
 
@@ -33,6 +34,7 @@ public final class FileLoad extends RangeWrite {
     super(router, scope, "the file is partly loaded");
     this.file = file.getContent();
     this.creationTimeMicros = file.getCreationTimeMicros();
+    this.rowChecksum = file.getRowChecksum();
     this.attempts = attempts;
   }
 
@@ -78,6 +80,7 @@ public final class FileLoad extends RangeWrite {
             .setFile(UnsafeByteOperations.unsafeWrap(file.narrowTo(operation.range).getBytes()))
             .setCreationTimeMicros(creationTimeMicros)
             .setOperationTimeNanos(timeNanos)
+            .setRowChecksum(rowChecksum)
             .setMode(mode)
             .build();
     router.calls.sendCall(

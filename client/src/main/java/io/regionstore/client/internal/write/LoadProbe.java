@@ -1,6 +1,7 @@
 package io.regionstore.client.internal.write;
 
 import com.google.protobuf.ByteString;
+import io.regionstore.client.OperatorClient.LoadStatus;
 import io.regionstore.client.RegionStoreException;
 import io.regionstore.client.internal.core.CallerScope;
 import io.regionstore.client.internal.core.Schema;
@@ -20,17 +21,19 @@ import java.util.concurrent.CompletableFuture;
 
 /** Finds out whether a load has been applied to one key, by the check of a file without rows. */
 public final class LoadProbe extends Operation {
-  private final CompletableFuture<Boolean> result = new CompletableFuture<>();
+  private final CompletableFuture<LoadStatus> result = new CompletableFuture<>();
   private final TableRouter router;
+  private final ByteString probedKey;
   private final LoadRequest request;
 
   private LoadProbe(TableRouter router, byte[] key, LoadRequest request, CallerScope scope) {
     super(key, /* isReverse= */ false, scope);
     this.router = router;
+    this.probedKey = ByteString.copyFrom(key);
     this.request = request;
   }
 
-  public static CompletableFuture<Boolean> start(
+  public static CompletableFuture<LoadStatus> start(
       TableRouter router, long loadId, long creationTimeMicros, byte[] key, CallerScope scope) {
     KeyRange range = KeyRange.copyOf(key, Arrays.copyOf(key, key.length + 1));
     LoadFileContent file = LoadFileContent.encode(loadId, range, List.of(), new byte[0], 0, 0);
@@ -78,8 +81,15 @@ public final class LoadProbe extends Operation {
       router.retryPolicy.handleRejection(call, response.getRejection());
     } else if (call.tryRelease(this)) {
       router.finish(this);
-      result.complete(
-          !response.hasRejection() && (response.getIsSkipped() || !response.getIsCheck()));
+      if (!response.hasRejection() && (response.getIsSkipped() || !response.getIsCheck())) {
+        result.complete(LoadStatus.APPLIED);
+      } else if (response.getLegacyStartKeysList().contains(probedKey)) {
+        result.complete(LoadStatus.AT_START_OF_LEGACY_LOAD);
+      } else if (response.getLegacyStartKeysCount() > 0) {
+        result.complete(LoadStatus.INSIDE_LEGACY_LOAD);
+      } else {
+        result.complete(LoadStatus.NOT_APPLIED);
+      }
     }
   }
 }

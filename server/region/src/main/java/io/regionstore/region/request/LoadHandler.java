@@ -86,6 +86,7 @@ public final class LoadHandler {
           .setEndKey(range.end())
           .setOperationTimeNanos(request.getOperationTimeNanos())
           .setCreationTimeMicros(request.getCreationTimeMicros())
+          .setRowChecksum(request.getRowChecksum())
           .build();
     }
   }
@@ -159,6 +160,12 @@ public final class LoadHandler {
     Region region = routes.findServingRegion(startKey, false);
     if (region == null) {
       return reject(routes.createRejection(startKey, false));
+    }
+    if (LoadedRanges.hasOtherRows(region.getRecord(), file.getLoadId(), request.getRowChecksum())) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          "an earlier attempt with this --load-id had other rows, as after a change of the options or of which records are bad, so it cannot be resumed."
+              + " To add all rows, which undoes later writes to them, omit --load-id");
     }
     KeyRange range = file.getRange().intersect(region.getRange());
     LoadedRange loaded =
@@ -472,6 +479,9 @@ public final class LoadHandler {
     return createResponse()
         .setResumeKey(isComplete ? ByteString.EMPTY : endKey)
         .setIsCheck(attempt.isCheck())
+        .addAllLegacyStartKeys(
+            LoadedRanges.listLegacyStartKeys(
+                attempt.region.getRecord(), attempt.file.getRange().start()))
         .build();
   }
 

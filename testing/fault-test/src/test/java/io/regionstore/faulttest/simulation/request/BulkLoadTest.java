@@ -106,6 +106,31 @@ class BulkLoadTest {
 
   @ParameterizedTest
   @EnumSource
+  void rejectsRepetitionWithAnotherRowChecksum(LayoutChange change) {
+    LoadFile file = createFile("loaded", "b", "n");
+    load(file.withRowChecksum(1));
+    applyChange(change);
+
+    load(file.withRowChecksum(1));
+    assertThat(script.simulation.awaitFailure(script.table.load(file.withRowChecksum(2)), TIMEOUT))
+        .hasMessageContaining("had other rows");
+    assertThat(script.readVersions("n")).containsExactly("loaded");
+  }
+
+  /** A server of release 0.4.0 records no checksum. */
+  @Test
+  @Tag("expected-failure")
+  void rejectsOtherRowsIfEarlierAttemptHasNoRowChecksum() {
+    load(createFile("loaded", "b", "n"));
+    lastLoadId--;
+
+    load(createFile("loaded", "b", "c", "n").withRowChecksum(2));
+
+    assertThat(script.scanKeys(Scan.ALL)).containsExactly("b", "n");
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void followsEarlierWritesAndPrecedesLaterOnes(LayoutChange change) {
     script.await(script.table.deletePrefix("n"));
     script.put("c", "earlier");
