@@ -127,6 +127,31 @@ class PartitionedDrainTest {
   @Test
   void keepsServingIfNoTargetIsReachableAndLogCannotBeFenced() {
     startCluster(/* serverCount= */ 3);
+    script
+        .simulation
+        .getNetwork()
+        .dropMessages(NetworkRule.matchRequests(ClusterMethods.HAND_OVER));
+
+    isolateSourceWithItsLog();
+
+    script.put("a", "new value");
+    assertThat(script.findOwner("a")).isEqualTo(source);
+  }
+
+  @Test
+  void movesRegionThroughMasterIfLogCannotBeFenced() {
+    startCluster(/* serverCount= */ 3);
+    NetworkRule registrations = script.countRequests(ClusterMethods.REGISTER);
+
+    isolateSourceWithItsLog();
+
+    assertThat(script.findOwner("a")).isNotEqualTo(source);
+    assertThat(script.get("a")).contains("value");
+    script.put("a", "new value");
+    assertThat(registrations.getMatchCount()).as("fenced servers").isZero();
+  }
+
+  private void isolateSourceWithItsLog() {
     script.dropRelayedCalls();
     script.partitionNode(source, servers.subList(1, 3));
     for (Node node : script.cluster.getNodes()) {
@@ -137,8 +162,5 @@ class PartitionedDrainTest {
 
     partitionSource();
     script.simulation.runFor(Duration.ofSeconds(60));
-
-    script.put("a", "new value");
-    assertThat(script.findOwner("a")).isEqualTo(source);
   }
 }
