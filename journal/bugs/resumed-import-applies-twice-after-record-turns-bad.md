@@ -24,6 +24,7 @@ The id of 0.4.0 cannot be computed once the rows or families differ. The command
 
 - A load of 0.4.0 is not found if a record below its lowest key has become valid. Nor is a changed one on a server of 0.4.0, which does not report its ranges. No test covers the second case.
 - A server of 0.4.0 neither records nor compares the checksum. No row applies twice there, but one that has become valid can be skipped.
+- The checksum ignores the order of one key's records, which decides its value. It is due before the sort ends, and one that depended on the whole order would reject every reordered file.
 
 ## Cost
 
@@ -31,5 +32,7 @@ A load cannot be resumed once its accepted rows have changed. A new load with a 
 Each range has 9 more bytes. The hash of each character and a second probe were not measured.
 
 ## Tests
+
+On real processes, all four forms of the tester's script now end in a rejection, and keep the later writes.
 
 `TransferCommandsTest#bulkImportRejectsRepetitionThatAcceptsOtherRecords` and the three tests after it, `BulkLoadTest#rejectsRepetitionWithAnotherRowChecksum` and `InputFingerprintTest`, with the mutants `import-load-id` and `load-row-checksum`.

@@ -16,4 +16,6 @@ While one region is unavailable, new rows of other regions can wait for up to on
 
 ## Test
 
+At 100 records a second, the tester saw about 370 rows absent 20 s after an outage. Its script now shows a resend after 1 s, in one run each after an outage and a pause.
+
 `SinkTaskTest#resendsFailedRowWhileEveryPollHasNewRecords`.

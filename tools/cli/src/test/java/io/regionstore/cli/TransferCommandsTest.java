@@ -171,6 +171,18 @@ class TransferCommandsTest {
   }
 
   @Test
+  @Tag("expected-failure")
+  void bulkImportRejectsRepetitionWithAnotherLastRecordOfKey() throws IOException {
+    cluster.execute("table create swapped --family f").expectSuccess();
+    String command = "import swapped %s --key-columns van --bulk --load-id first";
+    cluster.execute(command.formatted(writeFile("van,q\na,new\na,old\n"))).expectSuccess();
+
+    cluster.execute(command.formatted(writeFile("van,q\na,old\na,new\n"))).expectSuccess();
+
+    assertThat(cluster.execute("export swapped").expectSuccess()).contains(",old");
+  }
+
+  @Test
   void bulkImportResumesLoadOfEarlierRelease() throws IOException {
     resumeLoadOfEarlierRelease("upgraded", "van,q\nz,1\na,1\n", "--add-family g").expectSuccess();
 
