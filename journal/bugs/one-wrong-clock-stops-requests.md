@@ -15,6 +15,8 @@ One such clock is not enough, because a file server often shares the region serv
 The master again needs most responding hosts to report a lag. Half suffice only as far as their monotonic clocks have measured a pause too.
 A new term has measured no earlier pause. So until it has had a majority, its vote dismisses no jump on a server that already has a confirmed time.
 
+A mutation that needs neither a timestamp nor a position in a change stream is no longer refused for a jump. It still waits for the barrier: telling it apart on arrival would parse each mutation twice, and that saving was not measured.
+
 ## Cost
 
 If the region server pauses with two of its log's file servers, the third no longer ends that known issue.
@@ -22,4 +24,4 @@ If the region server pauses with two of its log's file servers, the third no lon
 A jump still counts while only one other replica contradicts it and no master can decide, because the server observes the same after a pause together with that replica. That takes a clock that jumps, a file server that is down or wrong too, and no master with a majority since its start.
 A monotonic clock in the barrier's response could tell most such steps from a pause. That was not tried.
 
-Tests: `PausedHostTest#stepsOfOneClockStopNoRequestWithoutMaster`, `#fastClockStopsNoRequestWhileHalfOfRespondingHostsHaveIt`, and `ClockReplicaTest`.
+Tests: `PausedHostTest#stepsOfOneClockStopNoRequestWithoutMaster`, `#fastClockStopsNoRequestWhileHalfOfRespondingHostsHaveIt`, `#putWithTimestampAwaitsNoVoteAfterPause`, and `ClockReplicaTest`.

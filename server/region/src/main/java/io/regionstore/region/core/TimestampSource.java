@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * has its own sequence, so one that is ahead affects no other table.
  */
 public final class TimestampSource {
+  public static final String AWAITING_VOTE_MESSAGE =
+      "a file server's clock has jumped ahead of cluster time, and the master has yet to vote on that";
+
   /** The next millisecond after this is still a valid timestamp. */
   private static final long MAX_LAST_TIMESTAMP_MICROS = Long.MAX_VALUE - 1001;
 
@@ -39,11 +42,15 @@ public final class TimestampSource {
 
   /**
    * Returns a timestamp that is rounded down to the granularity of {@code schema}. Throws {@code
-   * UNAVAILABLE} while cluster time may be so far behind that the cell would expire early.
+   * UNAVAILABLE} while a vote on a jump is due, or cluster time may be so far behind that the cell
+   * would expire early.
    */
   public long assignTimestampMicros(TableSchema schema) {
     ClusterTimes times = cluster.getClusterTimes();
     long lagMicros = times.maxLagMicros();
+    if (lagMicros > 0 && cluster.isAwaitingClockVote()) {
+      throw new StoreException(ErrorCode.UNAVAILABLE, AWAITING_VOTE_MESSAGE);
+    }
     if (exceedsLagLimit(schema, lagMicros)) {
       throw new StoreException(
           ErrorCode.UNAVAILABLE,

@@ -4,8 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.Rejection;
+import io.regionstore.protocol.TableSchema;
 import io.regionstore.region.core.HostContext;
 import io.regionstore.region.core.Rejections;
+import io.regionstore.region.core.TimestampSource;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
 import java.util.concurrent.CompletableFuture;
@@ -19,8 +21,7 @@ import java.util.function.Supplier;
  */
 final class ClockCheck {
   private static final Rejection AWAITING_VOTE =
-      Rejections.createOverloaded(
-          "a file server's clock has jumped ahead of cluster time, and the master has yet to vote on that");
+      Rejections.createOverloaded(TimestampSource.AWAITING_VOTE_MESSAGE);
 
   private ClockCheck() {}
 
@@ -29,18 +30,44 @@ final class ClockCheck {
       HostContext host,
       Function<Rejection, T> createRejection,
       Supplier<CompletableFuture<T>> write) {
+    return awaitReadings(host)
+        .thenCompose(
+            _ ->
+                host.cluster().isAwaitingClockVote()
+                    ? completedFuture(createRejection.apply(AWAITING_VOTE))
+                    : write.get());
+  }
+
+  /**
+   * As {@link #runWrite}, for unconditional mutations. Without a change stream, only the rows that
+   * need a timestamp wait for a vote, in {@link TimestampSource}.
+   */
+  static <T> CompletableFuture<T> runMutations(
+      HostContext host,
+      long tableId,
+      Function<Rejection, T> createRejection,
+      Supplier<CompletableFuture<T>> write) {
+    return awaitReadings(host)
+        .thenCompose(
+            _ ->
+                host.cluster().isAwaitingClockVote() && mayHaveChangeStream(host, tableId)
+                    ? completedFuture(createRejection.apply(AWAITING_VOTE))
+                    : write.get());
+  }
+
+  private static boolean mayHaveChangeStream(HostContext host, long tableId) {
+    TableSchema schema = host.cluster().findSchema(tableId);
+    return schema == null || schema.getChangeStreamId() != 0;
+  }
+
+  private static CompletableFuture<Void> awaitReadings(HostContext host) {
     return host.log()
         .awaitClockBarrier()
         .exceptionally(
             _ -> {
               throw new StoreException(
                   ErrorCode.UNAVAILABLE, "the server was fenced before the write");
-            })
-        .thenCompose(
-            _ ->
-                host.cluster().isAwaitingClockVote()
-                    ? completedFuture(createRejection.apply(AWAITING_VOTE))
-                    : write.get());
+            });
   }
 
   /**

@@ -104,8 +104,9 @@ public final class WriteHandler {
     int smallLength = length > WriteAdmission.MAX_SMALL_PAYLOAD_BYTES ? 0 : length;
     heldSmallBytes += smallLength;
     heldBytes += length;
-    return ClockCheck.runWrite(
+    return ClockCheck.runMutations(
             host,
+            request.tableId(),
             this::createRejection,
             () ->
                 needsSort

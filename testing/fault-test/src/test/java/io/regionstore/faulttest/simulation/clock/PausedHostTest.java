@@ -5,6 +5,7 @@ import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.client.Retention;
+import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
 import io.regionstore.client.TableChange;
 import io.regionstore.coordination.WallClockService;
@@ -141,6 +142,19 @@ class PausedHostTest extends ClockScenario {
     pauseMachines(script.cluster.getNodes(Role.REGION_SERVER));
 
     script.put("row", "value");
+
+    assertThat(script.get("row")).contains("value");
+  }
+
+  @Test
+  void putWithTimestampAwaitsNoVoteAfterPause() {
+    long resumeMicros = getWallClockMicros() + PAUSE.toNanos() / 1_000;
+    startPause(Pause.WITHOUT_MASTER);
+
+    CompletableFuture<Void> put =
+        script.table.mutate(RowMutation.create("row").setCell(FAMILY, "q", resumeMicros, "value"));
+    script.simulation.await(put, Duration.ofSeconds(2));
+    endPause();
 
     assertThat(script.get("row")).contains("value");
   }
@@ -336,11 +350,18 @@ class PausedHostTest extends ClockScenario {
     Node master = putAfterUnconfirmedReboot();
     addHostsUntilServersAreHalf().forEach(node -> node.getProcess().kill());
     script.simulation.runFor(Duration.ofSeconds(10));
+    Duration unconfirmedTime = getUnconfirmedTime();
 
     pauseMachines(List.of(master));
     stepClocks(Duration.ZERO);
 
     assertThat(script.get("row")).isEmpty();
+    assertThat(getUnconfirmedTime()).isCloseTo(unconfirmedTime, Duration.ofSeconds(1));
+  }
+
+  private Duration getUnconfirmedTime() {
+    var status = script.await(script.admin.getClockStatus());
+    return Duration.between(status.erasureTime(), status.clusterTime());
   }
 
   @Test
