@@ -1,7 +1,5 @@
 package io.regionstore.fileservice.client;
 
-import static java.util.Objects.requireNonNull;
-
 import io.regionstore.fileservice.catalog.FileRecords;
 import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.runtime.EventLoop;
@@ -12,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Estimates which files the cluster has space for. */
 final class ClusterSpace {
@@ -88,26 +87,38 @@ final class ClusterSpace {
   }
 
   boolean hasFullLogDisks() {
-    return !listBlockingServers(it -> it.estimateLogSpace().getAdmissibleBytes() >= 0).isEmpty();
+    return !listBlockingServers(ClusterSpace::hasAdmissibleBytes).isEmpty();
+  }
+
+  /** Unlike the negation of {@link #hasFullLogDisks}, this is false while no server responds. */
+  boolean admitsWrites() {
+    return hasQuorum(ClusterSpace::hasAdmissibleBytes);
+  }
+
+  private static boolean hasAdmissibleBytes(RemoteServer server) {
+    return server.estimateLogSpace().getAdmissibleBytes() >= 0;
   }
 
   /** Returns the servers without space, unless two failure domains have it. */
   private List<String> listBlockingServers(Predicate<RemoteServer> hasSpace) {
-    Map<Boolean, List<RemoteServer>> serversByAcceptance =
-        directory.getServers().stream()
-            .filter(RemoteServer::isOperational)
-            .filter(it -> !it.getStatus().orElseThrow().getIsDecommissioning())
-            .filter(it -> !it.getStatus().orElseThrow().getIsJoining())
-            .collect(Collectors.partitioningBy(hasSpace));
-    long domainCount =
-        requireNonNull(serversByAcceptance.get(true)).stream()
+    return hasQuorum(hasSpace)
+        ? List.of()
+        : streamWritableServers().filter(hasSpace.negate()).map(RemoteServer::getName).toList();
+  }
+
+  private boolean hasQuorum(Predicate<RemoteServer> hasSpace) {
+    return streamWritableServers()
+            .filter(hasSpace)
             .map(RemoteServer::getFailureDomain)
             .distinct()
-            .count();
-    return domainCount >= FileRecords.WRITE_QUORUM
-        ? List.of()
-        : requireNonNull(serversByAcceptance.get(false)).stream()
-            .map(RemoteServer::getName)
-            .toList();
+            .count()
+        >= FileRecords.WRITE_QUORUM;
+  }
+
+  private Stream<RemoteServer> streamWritableServers() {
+    return directory.getServers().stream()
+        .filter(RemoteServer::isOperational)
+        .filter(it -> !it.getStatus().orElseThrow().getIsDecommissioning())
+        .filter(it -> !it.getStatus().orElseThrow().getIsJoining());
   }
 }

@@ -47,6 +47,8 @@ public final class FileServiceClient implements FileService {
   /** A master's reads and first log. A repeated seal of a file must not end a wait to read it. */
   private final AwaitedServers metadataWaits;
 
+  private boolean hasLogSpaceShortage;
+
   /** Starts to look for file servers. May be called on any thread. */
   public FileServiceClient(ProcessContext context) {
     this(context, /* isMetadata= */ false);
@@ -261,9 +263,14 @@ public final class FileServiceClient implements FileService {
     return space.listServersBlockingLogs(/* isMetadata= */ true);
   }
 
-  /** Returns whether the metadata log is the only log that has space. */
+  /**
+   * Returns whether the metadata log is the only log that has space. A shortage that a call has
+   * observed lasts until writes are admitted, because a restarted server reports its reserve as
+   * usable until a write has failed.
+   */
   public boolean hasOnlyMetadataReserve() {
-    return lacksRegionLogSpace() && listServersBlockingMetadata().isEmpty();
+    hasLogSpaceShortage = lacksRegionLogSpace() || (hasLogSpaceShortage && !space.admitsWrites());
+    return hasLogSpaceShortage && listServersBlockingMetadata().isEmpty();
   }
 
   /** As {@link #listServersBlockingMetadata}, for store files that are not spills. */

@@ -434,6 +434,9 @@ class FullFileServersTest {
     script.simulation.runFor(Duration.ofSeconds(30));
 
     assertRootHasGainedLittle();
+    assertThat(nodes)
+        .allSatisfy(
+            node -> assertThat(node.getDisk().getSizeBytes("reserve")).isGreaterThan(3L << 20));
   }
 
   @Test
