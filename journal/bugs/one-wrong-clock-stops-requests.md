@@ -17,6 +17,8 @@ A new term has measured no earlier pause. So until it has had a majority, its vo
 
 A mutation that needs neither a timestamp nor a position in a change stream is no longer refused for a jump. It still waits for the barrier: telling it apart on arrival would parse each mutation twice, and that saving was not measured.
 
+On real processes, the longest gap of any request was 0.2 s in one run each of a constant error, a step and a slew of 8% without a master, and of the dead host.
+
 ## Cost
 
 If the region server pauses with two of its log's file servers, the third no longer ends that known issue.
