@@ -348,7 +348,12 @@ class PausedHostTest extends ClockScenario {
   @Test
   void pauseOfMasterExtendsNoLifetimeWhileHostsAreOff() {
     Node master = putAfterUnconfirmedReboot();
-    addHostsUntilServersAreHalf().forEach(node -> node.getProcess().kill());
+    var stoppedNodes = new ArrayList<>(addHostsUntilServersAreHalf());
+    // Under half of the known hosts then measure the pause.
+    script.cluster.addNode(Role.REGION_SERVER);
+    stoppedNodes.add(script.cluster.getNodes(Role.REGION_SERVER).getLast());
+    script.simulation.runFor(Duration.ofSeconds(5));
+    stoppedNodes.forEach(node -> node.getProcess().kill());
     script.simulation.runFor(Duration.ofSeconds(10));
     Duration unconfirmedTime = getUnconfirmedTime();
 
