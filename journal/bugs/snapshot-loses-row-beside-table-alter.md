@@ -10,6 +10,6 @@
 
 **Rejected.** The earlier schema cannot be stored, because later files may have a family or retention version that it lacks. A lock against alterations would let a slow flush block them. Asking only whether the later schema destroys cells of the earlier one misses a family that was added and dropped in between.
 
-**Cost.** One more flush for each alteration of the families during a snapshot. A snapshot does not end while they change faster than the table flushes. Neither was measured.
+**Cost.** One more flush for each alteration of the families during a snapshot. A snapshot does not end while they change faster than the table flushes. The next tester measured that on a small table: over 40 s at 36 alterations a second, and under 2 s with pauses of 100 ms. `SnapshotTest#endsWhileFamiliesKeepChanging` is the expected failure.
 
 **Test.** `SnapshotTest#hasRowWhoseOldCellIsPurgedAfterItsRegionHasFlushed`, with the mutant `snapshot-same-families`.

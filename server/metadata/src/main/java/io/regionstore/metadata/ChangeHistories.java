@@ -55,14 +55,12 @@ public final class ChangeHistories {
       return history; // The schema is older than the stream.
     }
     long retentionMicros = schema.getChangeRetentionMicros();
-    if (retentionMicros == 0) {
-      // No cursor of a later stream reads these changes, so none expires with them.
-      return history.toBuilder().clearFiles().clearRangeDeletes().build();
-    }
     ChangeHistory.Builder retained =
         discardBefore(
             discardEarlierStreams(history, schema.getChangeStreamId()),
-            computeMinWriteTimeMicros(schema, times, retentionMicros / GRACE_DIVISOR));
+            retentionMicros == 0
+                ? Long.MAX_VALUE
+                : computeMinWriteTimeMicros(schema, times, retentionMicros / GRACE_DIVISOR));
     long maxTimeMicros = times.getMaxTimeMicros();
     for (int index = 0; index < retained.getFilesCount(); index++) {
       if (retained.getFiles(index).getWriteTimeMicros() - MAX_CLOCK_LEAD_MICROS > maxTimeMicros) {

@@ -25,6 +25,7 @@ import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.RegionBoundary;
 import io.regionstore.protocol.RegionRecord;
 import io.regionstore.protocol.Replicas;
+import io.regionstore.protocol.SnapshotSummary;
 import io.regionstore.protocol.StreamHistories;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.region.transition.RegionIds;
@@ -155,12 +156,30 @@ public final class TableCreator {
    * Files hold family ids and retention versions, but no table id. So the clone keeps all of the
    * schema.
    */
+  /**
+   * Returns whether {@code summary} is of a drop, and a later table of its name was dropped too.
+   */
+  private boolean hasLaterDrop(SnapshotSummary summary) {
+    return summary.getCause() == SnapshotSummary.Cause.DROP
+        && state.getSnapshots().getRecords().stream()
+            .map(SnapshotRecord::getSummary)
+            .anyMatch(
+                other ->
+                    other.getCause() == SnapshotSummary.Cause.DROP
+                        && other.getTableName().equals(summary.getTableName())
+                        && other.getSnapshotId() > summary.getSnapshotId());
+  }
+
   private Creation beginClone(CloneSnapshotRequest request, MetadataEdit edit) {
     SnapshotIndex snapshots = state.getSnapshots();
     SnapshotRecord snapshot = snapshots.getByHandle(request.getSnapshot());
     checkArgument(
         !snapshot.getIsLoading(),
         "snapshot '" + snapshot.getSummary().getName() + "' belongs to an unfinished restore");
+    if (request.getDropsSnapshot() && hasLaterDrop(snapshot.getSummary())) {
+      // An undrop chose its snapshot before that drop, while the table still existed.
+      throw createExistingTableError(request.getNewTableName());
+    }
     long snapshotId = snapshot.getSummary().getSnapshotId();
     Creation creation =
         beginCreation(

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -142,6 +143,26 @@ class SnapshotTest {
 
     script.await(script.admin.cloneSnapshot(SNAPSHOT, CLONE));
     assertThat(script.scanValues(CLONE)).containsExactly("new", "slow");
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void endsWhileFamiliesKeepChanging() {
+    script
+        .simulation
+        .getNetwork()
+        .delayMessages(
+            NetworkRule.matchRequests(ClusterMethods.MAINTAIN_TABLE), Duration.ofMillis(200));
+    var snapshot = script.createClient().getAsyncAdmin().createSnapshot(TABLE, SNAPSHOT);
+    for (int index = 0; index < 100; index++) {
+      var _ =
+          script.admin.alterTable(
+              TABLE, List.of(new TableChange.AddFamily("family" + index, Retention.KEEP_ALL)));
+      script.simulation.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(snapshot).isNotDone();
+    script.await(snapshot);
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.regionstore.client.UndoMode;
 import io.regionstore.faulttest.simulation.GarbageInspector;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
+import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.simulation.NetworkRule;
@@ -93,6 +94,25 @@ class UndoTest {
 
     script.await(script.admin.undropTable(TABLE));
 
+    assertThat(script.get("a")).contains("second");
+  }
+
+  @Test
+  void undropThatPrecedesDropRestoresNoEarlierTable() {
+    dropAndRecreateTable("first");
+    script.put("a", "second");
+    NetworkRule lostClones =
+        script
+            .simulation
+            .getNetwork()
+            .dropMessages(NetworkRule.matchRequests(AdminMethods.CLONE_SNAPSHOT));
+    var undrop = script.createClient().getAsyncAdmin().undropTable(TABLE);
+    script.simulation.runUntil(() -> lostClones.getMatchCount() > 0, Duration.ofMinutes(1));
+    script.await(script.admin.dropTable(TABLE));
+    lostClones.remove();
+
+    assertThatThrownBy(() -> script.await(undrop)).hasMessageContaining("already exists");
+    script.await(script.admin.undropTable(TABLE));
     assertThat(script.get("a")).contains("second");
   }
 
