@@ -44,6 +44,7 @@ These come from reading the code. None was reproduced.
 
 ## Leads that were no bugs
 
+- A batch of one key takes linear time: 7,500, 30,000 and 120,000 mutations took 17, 33 and 125 s on real processes, on a shared machine. Each waits for the acknowledgement of the one before it, which keeps their order.
 - `check` does verify change files: `ClusterCheckTest.reportsChangeFileWithoutIntactReplica` passes on the unchanged code for them.
 - A backup to a directory does sync the parent of the cluster's file directory. `strace` of a first backup showed an `fsync` of that directory and of each ancestor before the manifest's rename.
 - By the code, the second commit of a merge cannot fail the merge. `updateFirstBatch` ignores a conflict and a lost region, and the commit adds no region and no file reference, so no growth restriction or size limit rejects it. It was not tested.

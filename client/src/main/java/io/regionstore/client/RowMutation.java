@@ -172,7 +172,10 @@ public final class RowMutation {
     }
     Arguments.checkRange(
         "the number of families in a mutation", families.size() + 1L, 1, Limits.MAX_FAMILY_COUNT);
-    families = families.isEmpty() ? List.of(family) : Arguments.appendElement(families, family);
+    families =
+        families.isEmpty()
+            ? List.of(family)
+            : List.copyOf(Arguments.appendElement(families, family));
     return families.size();
   }
 }

@@ -7,7 +7,6 @@ import io.regionstore.runtime.StoreException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Checks the arguments of the public API. Throws {@link InvalidRequestException}. */
 public final class Arguments {
@@ -75,7 +74,8 @@ public final class Arguments {
     }
   }
 
+  /** Returns an immutable list in constant time. {@code elements} must be immutable too. */
   public static <T> List<T> appendElement(List<T> elements, T element) {
-    return Stream.concat(elements.stream(), Stream.of(element)).toList();
+    return elements.isEmpty() ? List.of(element) : new AppendedList<>(elements, element);
   }
 }
