@@ -26,7 +26,7 @@ The first version of the quicker test used long keys, and passed without the fix
 
 **Thousands of spills.** Each spill adds one reference. In a simulation with a `region.memtable-memory` of 1 KiB, 4,000 spills of one region with keys of 4 KiB exceeded a commit, and the replay repeated until its server had more memory.
 A spill now has at least 1/256 of the bytes of all earlier ones, so their number grows with the logarithm of the rows. That needs no compaction of files that no record names yet, which had seemed the only fix.
-The cost is that a replay can exceed the setting by 1/256 of the crashed owner's rows. With equal memory on all servers the rule never applies, by calculation. `LargeCommitTest.opensRegionWhoseOwnSpillsExceedOneCommit` was the expected failure. It was not run on real processes.
+The cost is that a replay can exceed the setting by 1/256 of the crashed owner's rows. With equal memory on all servers the rule never applies, by calculation. `LargeCommitTest.opensRegionWhoseOwnSpillsExceedOneCommit` was the expected failure. It counts the spills and bounds the memtable, and fails if the replay does not spill. It was not run on real processes.
 
 **Tests.** The three cases of `LargeCommitTest`, and `LargeClusterTest.rejectsOversizedRowAndKeepsTerm`, failed without the fix. The spill ended 165 terms in a simulated minute.
 `CompactionPolicyTest.mergesManySmallFilesOfOneJob` failed without the second fix. `LargeCommitTest.acceptsWritesAfterFlushOfMoreBlocksThanFileLimit` was stopped without a verdict there.

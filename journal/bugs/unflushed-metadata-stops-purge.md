@@ -29,4 +29,4 @@ They are not limited by their expected size, because a new master does not know 
 **What remains.** With less than a quarter of the reserve file, takeovers can still fill the doubled limit. A spill from that quarter could take the space for the purge's own commit.
 `purgesAfterTakeoversWithLessThanQuarterOfReserve` is its expected failure.
 
-**Tests.** `FullFileServersTest.commitsMoreThanMetadataMemtableLimitWithoutStoreFileSpace` and `reportsFullMetadataMemtableWithoutSpillSpace` failed before the fix.
+**Tests.** `FullFileServersTest.commitsMoreThanMetadataMemtableLimitWithoutStoreFileSpace` and `reportsFullMetadataMemtableWithoutSpillSpace` failed before the fix. The second holds the state for 30 s by a lack of space alone, and fails unless space is then freed.

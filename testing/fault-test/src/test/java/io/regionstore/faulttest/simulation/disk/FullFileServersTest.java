@@ -633,13 +633,18 @@ class FullFileServersTest {
   @Test
   void reportsFullMetadataMemtableWithoutSpillSpace() {
     NetworkRule spillLoss = fillMetadataMemtableWithoutSpillSpace();
+    // From here on, only the free space prevents a spill. It suffices for the metadata log.
+    fillDisksWithoutReserve();
+    setFreeBytes(512 << 10);
+    script.simulation.runFor(Duration.ofSeconds(2));
+    spillLoss.remove();
+    script.simulation.runFor(Duration.ofSeconds(30));
 
     assertThat(script.await(script.admin.checkCluster()).violations())
         .singleElement()
         .asString()
         .contains("are too full for a flush of the metadata region");
     assertThat(script.get("first")).contains("value");
-    spillLoss.remove();
     setFreeBytes(11 << 20);
     script.simulation.runFor(Duration.ofSeconds(15));
     assertCheckAndPurgeSucceed();

@@ -13,14 +13,19 @@ import io.regionstore.client.TableDefinition;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
 import io.regionstore.faulttest.simulation.SimulatedCluster;
+import io.regionstore.fileservice.FileMethods;
 import io.regionstore.region.core.RegionSettings;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.Setting;
+import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.Simulation;
 import io.regionstore.storage.StorageSettings;
 import java.time.Duration;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,11 +111,25 @@ class LargeCommitTest {
     int rowCount = 4_000;
     createTable(1);
     IntStream.range(0, rowCount).forEach(index -> writeRowToEachRegion(1, index));
+    var memtableBytesAtCreation = new DoubleSummaryStatistics();
+    Predicate<NetworkRule.Message> isFileCreation =
+        NetworkRule.matchRequests(FileMethods.STORE_FILE_WRITER.create());
+    NetworkRule spills =
+        script.simulation.getNetwork().delayMessages(isFileCreation, Duration.ZERO);
 
     restartOwner(RegionSettings.MEMTABLE_MEMORY, "1KiB");
+    CompletableFuture<Long> count = script.table.countRows(Scan.ALL);
+    while (!count.isDone()) {
+      int creationCount = spills.getMatchCount();
+      script.simulation.runUntil(
+          () -> count.isDone() || spills.getMatchCount() > creationCount, TIMEOUT);
+      memtableBytesAtCreation.accept(owner.readGauge("memtable.bytes"));
+    }
 
-    assertThat(script.simulation.await(script.table.countRows(Scan.ALL), TIMEOUT))
-        .isEqualTo(rowCount);
+    assertThat(script.await(count)).isEqualTo(rowCount);
+    // Each file has three replicas. Without spills, the memtable would hold all 16 MB of rows.
+    assertThat(spills.getMatchCount() / 3).isBetween(500, rowCount / 4);
+    assertThat(memtableBytesAtCreation.getMax()).isStrictlyBetween(0.0, 1e6);
     assertThat(getMasterRecordVersion()).isEqualTo(initialMasterVersion);
   }
 
