@@ -48,7 +48,11 @@ public final class Replicas {
 
   /** Returns the schema of a writable table that takes part in no replication. */
   public static TableSchema.Builder clearReplication(TableSchema schema) {
-    return schema.toBuilder().clearReplicaSource().clearPromotedSource().clearReplicaTargets();
+    return schema.toBuilder()
+        .clearReplicaSource()
+        .clearPromotedSource()
+        .clearReplicaTargets()
+        .clearDroppedFamilies();
   }
 
   /** Returns {@code segment} for the keys of {@code range}, which overlaps it. */

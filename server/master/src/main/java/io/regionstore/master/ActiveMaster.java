@@ -154,16 +154,18 @@ final class ActiveMaster {
     undoExpirer = new UndoExpirer(term, store, clock, fileService);
     var undoSnapshots =
         new UndoSnapshots(term, store, monitor, regionAdmin, snapshotWriter, undoExpirer);
-    snapshotAdmin = new SnapshotAdmin(term, store, regionAdmin, snapshotWriter, clock);
+    tableAdmin = new TableAdmin(store, monitor, clock, regionAdmin, undoSnapshots);
+    replications = new ReplicationMonitor(store, monitor, tableAdmin, clock);
+    snapshotAdmin =
+        new SnapshotAdmin(
+            term, store, regionAdmin, snapshotWriter, clock, replications::checkRowsComplete);
     snapshotLeases = new SnapshotLeases(term, store);
     backupAdmin = new BackupAdmin(term, store, snapshotAdmin, clock, fileService);
-    tableAdmin = new TableAdmin(store, monitor, clock, regionAdmin, undoSnapshots);
     backupJobs =
         new BackupJobManager(
             store,
             clock::estimateTimeMicros,
             new BackupJobRun.Services(backupAdmin, snapshotAdmin, tableAdmin, monitor));
-    replications = new ReplicationMonitor(store, monitor, tableAdmin, clock);
     replicationAdmin = new ReplicationAdmin(tableAdmin, replications);
     statusReporter = new StatusReporter(store, monitor);
     regionLister = new RegionLister(store, metadataRegion, monitor);

@@ -241,6 +241,15 @@ public final class ReplicationMonitor {
         .build();
   }
 
+  /** Throws {@code INVALID_ARGUMENT} if the table is a replica that may lack rows of any age. */
+  public void checkRowsComplete(TableSchema schema) {
+    StoreException.checkArgument(
+        !schema.hasReplicaSource()
+            || findCompletePosition(schema.getTableId(), schema.getReplicaSource()) > 0,
+        "the copy or the schema change of replica '%s' has not ended, so a snapshot or backup may lack rows of any age: wait until 'replication status' shows complete_until, or run 'replication promote --allow-incomplete'"
+            .formatted(schema.getName()));
+  }
+
   /**
    * A segment clears its position before the replica adopts a schema under which its rows are
    * incomplete. A stopped replica adopts none, so the position at its stop stays valid.

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Gives a replica the schema of its source, as far as its rows have come. With the source's family
@@ -100,6 +101,8 @@ final class SchemaAdoption {
         .setMaxRegionSizeBytes(source.getMaxRegionSizeBytes())
         .setSeriesPrefixLength(source.getSeriesPrefixLength())
         .setHasMillisecondTimestamps(source.getHasMillisecondTimestamps())
+        .clearDroppedFamilies()
+        .addAllDroppedFamilies(source.getDroppedFamiliesList())
         .getReplicaSourceBuilder()
         .setHistory(StreamHistories.getCurrentHistory(source));
     SchemaRules.setChangeRetention(schema, source.getChangeRetentionMicros());
@@ -145,15 +148,14 @@ final class SchemaAdoption {
   private static List<FamilySchema> applyRules(
       Iterable<FamilySchema> families, TableSchema source, int ownVersion, int retentionVersion) {
     Map<Integer, RetentionRule> rulesByFamilyId = new HashMap<>();
-    source
-        .getFamiliesList()
+    Stream.concat(source.getDroppedFamiliesList().stream(), source.getFamiliesList().stream())
         .forEach(family -> rulesByFamilyId.put(family.getFamilyId(), family.getRetention()));
     for (int version = source.getRetiredRulesCount() - 1; version >= ownVersion; version--) {
       for (FamilySchema retired : source.getRetiredRules(version).getRules().getFamiliesList()) {
         if (version >= retentionVersion) {
           rulesByFamilyId.put(retired.getFamilyId(), retired.getRetention());
         } else {
-          // The source has forgotten the last rule of a dropped family, so no cell of it expires.
+          // If the source lacks the last rule of a dropped family, no cell of it expires.
           rulesByFamilyId.putIfAbsent(retired.getFamilyId(), RetentionRule.getDefaultInstance());
         }
       }

@@ -34,6 +34,7 @@ import io.regionstore.runtime.TaskLimiter;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Creates, lists, reads and drops snapshots on request. {@code TableCreator} clones them. */
 public final class SnapshotAdmin {
@@ -46,6 +47,9 @@ public final class SnapshotAdmin {
   private final SnapshotQuota quota;
   private final TableQuota tableQuota;
 
+  /** Throws if a table lacks rows. It precedes the flush, which then has the rows that it saw. */
+  private final Consumer<TableSchema> completenessCheck;
+
   /** One copy at a time, because the quota counts a snapshot only once its copy is complete. */
   private final TaskLimiter copyLimiter = new TaskLimiter(1);
 
@@ -54,7 +58,9 @@ public final class SnapshotAdmin {
       MetadataStore store,
       RegionAdmin regionAdmin,
       SnapshotWriter writer,
-      ClusterClock clock) {
+      ClusterClock clock,
+      Consumer<TableSchema> completenessCheck) {
+    this.completenessCheck = completenessCheck;
     this.clock = clock;
     this.store = store;
     this.state = store.getState();
@@ -136,6 +142,7 @@ public final class SnapshotAdmin {
               TableSchema schema =
                   TableIds.getRequestedTable(state, request.getTableName(), request.getTableId())
                       .getSchema();
+              completenessCheck.accept(schema);
               quota.checkCapacity(cause, state.getTableRegions(schema.getTableId()));
               return schema;
             })

@@ -69,6 +69,9 @@ public record MetadataSize(long heapBytes, long splitKeyBytes, long familyBytes)
               + family.getName().length()
               + estimateRuleBytes(family.getRetention());
     }
+    for (FamilySchema family : schema.getDroppedFamiliesList()) {
+      sizeBytes += FAMILY_OVERHEAD_BYTES + estimateRuleBytes(family.getRetention());
+    }
     for (RetiredRules retired : schema.getRetiredRulesList()) {
       sizeBytes += RETIREMENT_OVERHEAD_BYTES + estimateFamilyBytes(retired.getRules());
     }

@@ -24,8 +24,10 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Builds and changes table schemas, and throws {@code INVALID_ARGUMENT} for an invalid request. */
 public final class SchemaRules {
@@ -94,7 +96,27 @@ public final class SchemaRules {
       alterChangeRetention(schema, request.getChangeRetentionMicros());
     }
     retireChangedRules(current, schema, clock);
+    if (current.getReplicaTargetsCount() > 0) {
+      recordDroppedFamilies(current, schema);
+    }
     return schema.build();
+  }
+
+  private static void recordDroppedFamilies(TableSchema current, TableSchema.Builder next) {
+    Set<Integer> changedFamilyIds =
+        current.getRetiredRulesList().stream()
+            .flatMap(retired -> retired.getRules().getFamiliesList().stream())
+            .map(FamilySchema::getFamilyId)
+            .collect(Collectors.toSet());
+    for (FamilySchema family : current.getFamiliesList()) {
+      if (changedFamilyIds.contains(family.getFamilyId())
+          && DestructiveChanges.findFamily(next, family.getFamilyId()).isEmpty()) {
+        next.addDroppedFamilies(family.toBuilder().clearName());
+      }
+    }
+    while (next.getDroppedFamiliesCount() > Limits.MAX_FAMILY_COUNT) {
+      next.removeDroppedFamilies(0);
+    }
   }
 
   private static void retireChangedRules(

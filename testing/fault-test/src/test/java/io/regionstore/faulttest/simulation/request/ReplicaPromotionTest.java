@@ -292,6 +292,7 @@ class ReplicaPromotionTest extends ReplicationScenario {
     relaxRuleWhileReplicaErasesCells(() -> setSourceRule(Retention.KEEP_ALL));
 
     target.assertRejected(promoteTable(targetEndpoint), "has not ended");
+    target.assertRejected(target.admin.createSnapshot(TABLE, "incomplete"), "has not ended");
     assertThat(getStatus(targetEndpoint).getCompletePosition()).isZero();
     dataPartition.remove();
     simulation.runFor(CATCH_UP_TIME);
