@@ -21,8 +21,8 @@ import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.Simulation;
 import io.regionstore.storage.StorageSettings;
 import java.time.Duration;
-import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -111,7 +111,7 @@ class LargeCommitTest {
     int rowCount = 4_000;
     createTable(1);
     IntStream.range(0, rowCount).forEach(index -> writeRowToEachRegion(1, index));
-    var memtableBytesAtCreation = new DoubleSummaryStatistics();
+    var memtableBytesAtCreation = new LongSummaryStatistics();
     Predicate<NetworkRule.Message> isFileCreation =
         NetworkRule.matchRequests(FileMethods.STORE_FILE_WRITER.create());
     NetworkRule spills =
@@ -129,7 +129,7 @@ class LargeCommitTest {
     assertThat(script.await(count)).isEqualTo(rowCount);
     // Each file has three replicas. Without spills, the memtable would hold all 16 MB of rows.
     assertThat(spills.getMatchCount() / 3).isBetween(500, rowCount / 4);
-    assertThat(memtableBytesAtCreation.getMax()).isStrictlyBetween(0.0, 1e6);
+    assertThat(memtableBytesAtCreation.getMax()).isStrictlyBetween(0L, 1_000_000L);
     assertThat(getMasterRecordVersion()).isEqualTo(initialMasterVersion);
   }
 
