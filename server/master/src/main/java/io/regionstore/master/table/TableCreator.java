@@ -153,10 +153,6 @@ public final class TableCreator {
   }
 
   /**
-   * Files hold family ids and retention versions, but no table id. So the clone keeps all of the
-   * schema.
-   */
-  /**
    * Returns whether {@code summary} is of a drop, and a later table of its name was dropped too.
    */
   private boolean hasLaterDrop(SnapshotSummary summary) {
@@ -170,6 +166,10 @@ public final class TableCreator {
                         && other.getSnapshotId() > summary.getSnapshotId());
   }
 
+  /**
+   * Files hold family ids and retention versions, but no table id. So the clone keeps all of the
+   * schema.
+   */
   private Creation beginClone(CloneSnapshotRequest request, MetadataEdit edit) {
     SnapshotIndex snapshots = state.getSnapshots();
     SnapshotRecord snapshot = snapshots.getByHandle(request.getSnapshot());
