@@ -11,6 +11,7 @@ import io.regionstore.client.TableChange;
 import io.regionstore.simulation.NetworkRule;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +49,44 @@ class LaggingReplicaTest extends ReplicationScenario {
         .filteredOn(cell -> cell.startsWith("a "))
         .hasSize(1)
         .isEqualTo(expectedCells);
+  }
+
+  /** The source has the row throughout. The large rows delay the copy of the last key. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Tag("expected-failure")
+  void keepsRowWhoseRuleTightensBesideRepeatedCopy(boolean tightensFirst) {
+    alterSource(new TableChange.AddFamily("relaxed", Retention.keepFor(Duration.ofDays(1))));
+    alterSource(new TableChange.AddFamily("tightened", Retention.KEEP_ALL));
+    source.await(source.table.put("z", "tightened", "q", "old"));
+    putLargeRows(/* rowCount= */ 40, /* valueBytes= */ 1 << 20);
+    createReplica();
+    simulation.runFor(Duration.ofMinutes(5));
+    assertThat(target.await(target.table.get("z"))).isPresent();
+    var relaxation = new TableChange.SetRetention("relaxed", Retention.KEEP_ALL);
+    limitLinkBandwidth(/* bytesPerSecond= */ 1 << 20);
+    if (tightensFirst) {
+      dropMessagesFromOwner("z");
+    } else {
+      alterSource(relaxation);
+      simulation.runFor(Duration.ofSeconds(10));
+    }
+
+    source.await(source.table.put("z", "tightened", "q", "refreshed"));
+    alterSource(
+        new TableChange.SetRetention("tightened", Retention.keepFor(Duration.ofMinutes(4))));
+    source.put("a", "under the tightened rule");
+    if (tightensFirst) {
+      alterSource(relaxation);
+    }
+    simulation.runUntil(
+        () -> target.getSchema().getRetiredRulesCount() == 2, Duration.ofMinutes(1));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(source.await(source.table.get("z"))).isPresent();
+    assertThat(target.await(target.table.get("z"))).isEmpty();
+    target.assertRejected(target.admin.createSnapshot(TABLE, "incomplete"), "has not ended");
+    target.assertRejected(promoteTable(targetEndpoint), "has not ended");
   }
 
   @Test
