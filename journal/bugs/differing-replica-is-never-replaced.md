@@ -18,6 +18,6 @@ A read that fails a block checksum tries each replica alone, or omits each shard
 
 **On real processes.** With two wrong replicas of a file, 41 of 22,650 gets failed before the second fix, and none of 33,961 with it. Both replicas were replaced within 40 s.
 
-**What remains.** If no replica passes, the warning stays, and nothing is replaced. Reads avoid a wrong shard, but only the rebuild of another shard replaces it.
+**What remains.** If no replica passes, the warning stays, and nothing is replaced. The scrubber does not compare a shard with its checksum, so a wrong one stays until [a read or backup meets it](backup-copies-a-differing-shard.md).
 
 **Tests.** `ConversionTest#reportsAndReplacesReplicaThatDiffersUnderValidPageChecksums` and `#replacesDifferingReplicaOfFileThatIsNotConverted` were the expected failures. `DifferingReplicaTest` scans, compacts and replays with one right replica. `ChecksumScannerTest` and `SegmentScannerTest` invert every byte of a file.

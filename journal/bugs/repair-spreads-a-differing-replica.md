@@ -14,12 +14,11 @@ The same mistake was in the conversion. If two replicas rejected its reads, all 
 
 **Rejected by reasoning.** Verifying through the master, as the first version did, would limit all repair to one network link. Rejecting a copy that fails its checksums would never repair or drain a file whose replicas are all wrong, or that its writer left incomplete.
 
-A backup had it too, as a simulation showed: it copied the wrong replica, and the restored table could not read that block. It now reads from a replica that its file server has verified.
-Scanning the chunks during the copy would cost no read, but only the copying process sees them in order, and that can be a client, which lacks the storage engine.
+A backup had it too, as a simulation showed: it copied the wrong replica, and the restored table could not read that block. The first fix had a file server scan its replica beforehand, which [failed backups beside a slow disk](one-slow-disk-fails-backups.md). The copying process now verifies the chunks.
 
 **A trap.** The scanner rejected every restored file in which zeros replace a packed store file. A block's checksum may start with zeros too, so it now tries each of the five possible starts.
 
-**Cost.** A target reads each copy back once, a conversion reads the three replicas once more, and a backup one of them, all from local disks and unthrottled. Each chunk of a backup takes one more small call, and its read is not hedged. While only a marked replica is available, the file gets no further copy. If the other two are lost for good, that lasts until its server restarts. No rate was measured.
+**Cost.** A target reads each copy back once, and a conversion reads the three replicas once more, from local disks and unthrottled. While only a marked replica is available, the file gets no further copy. If the other two are lost for good, that lasts until its server restarts. No rate was measured.
 
 **On real processes.** With one unmarked wrong replica and the other two servers killed for 35 s, 46 of 28,804 gets failed afterwards before the fix. With it, `check` warned during the outage, three right replicas remained, and none of 20,397 gets failed.
 Another model tester showed that decommissioning the other two servers in turn had the same effect, also in 0.4.0: 4 of 16 files lost their last right replica. With the fix, all 16 had three.

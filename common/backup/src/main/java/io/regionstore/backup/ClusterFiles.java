@@ -27,8 +27,12 @@ public interface ClusterFiles {
   /** Returns the maximum length of the next chunk to or from the cluster. */
   int getChunkLength();
 
-  /** Reads a part of the store file of {@code task}. */
-  CompletableFuture<ByteString> readChunk(BackupTask.Copy task, long offset, int length);
+  /**
+   * Reads a part of the store file of {@code task}: from any copy if {@code alternativeNumber} is
+   * 0, and otherwise from the replica or combination of shards that it selects.
+   */
+  CompletableFuture<ByteString> readChunk(
+      BackupTask.Copy task, long offset, int length, int alternativeNumber);
 
   /** Runs {@code attempt}. It may repeat it with other targets. */
   <T> CompletableFuture<T> runUpload(Function<UploadTarget, CompletableFuture<T>> attempt);

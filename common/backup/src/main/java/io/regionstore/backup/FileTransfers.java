@@ -8,11 +8,13 @@ import io.regionstore.protocol.BackupTask;
 import io.regionstore.protocol.BackupTaskResult;
 import io.regionstore.protocol.CreateRestoreFileRequest;
 import io.regionstore.protocol.FileChunks;
+import io.regionstore.protocol.StoreFileScanner;
 import io.regionstore.runtime.AsyncLoops;
 import io.regionstore.runtime.Environment;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
 import io.regionstore.runtime.Throttle;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -38,10 +40,13 @@ public record FileTransfers(
   /** The outstanding chunks of one file. */
   private static final int WINDOW_CHUNK_COUNT = 4;
 
+  /** The most shards that a file has. */
+  private static final int MAX_ALTERNATIVE_COUNT = 9;
+
   /** A task that fails withdraws the progress that it has reported. */
   public CompletableFuture<BackupTaskResult> runTask(BackupTask task, TaskObserver observer) {
     return switch (task.getActionCase()) {
-      case COPY -> new Copy(task.getCopy(), observer).runAttempt();
+      case COPY -> copyFile(task.getCopy(), observer);
       case RESTORE ->
           cluster.runUpload(
               target -> new Restore(task.getRestore(), target, observer).runAttempt());
@@ -49,6 +54,34 @@ public record FileTransfers(
       case ACTION_NOT_SET ->
           Futures.fail(ErrorCode.INVALID_ARGUMENT, "the task has no known action");
     };
+  }
+
+  /**
+   * Copies from any replica or shards. If those bytes fail their block checksums, copies from each
+   * alternative until one passes. An alternative that is unavailable may be right, so its failure
+   * is reported in preference to the corruption.
+   */
+  private CompletableFuture<BackupTaskResult> copyFile(
+      BackupTask.Copy task, TaskObserver observer) {
+    var firstCopy = new Copy(task, 0, observer);
+    CompletableFuture<BackupTaskResult> result = firstCopy.runAttempt();
+    for (int number = 1; number <= MAX_ALTERNATIVE_COUNT; number++) {
+      int alternativeNumber = number;
+      result =
+          result.exceptionallyCompose(
+              previous ->
+                  firstCopy.hasInvalidContent
+                      ? new Copy(task, alternativeNumber, observer)
+                          .runAttempt()
+                          .exceptionallyCompose(
+                              failure ->
+                                  CompletableFuture.failedFuture(
+                                      StoreException.getCode(failure) == ErrorCode.CORRUPTED
+                                          ? previous
+                                          : failure))
+                      : CompletableFuture.failedFuture(previous));
+    }
+    return result;
   }
 
   /** Returns the end of the last of {@code objects}, which are in the order of their offsets. */
@@ -146,10 +179,16 @@ public record FileTransfers(
     private final long sizeBytes;
     private final CRC32C checksum = new CRC32C();
     private final Queue<CompletableFuture<ByteString>> pendingReads = new ArrayDeque<>();
+    private final int alternativeNumber;
+    private final StoreFileScanner scanner;
     private long requestedBytes;
+    private long scannedBytes;
+    private volatile boolean hasInvalidContent;
 
-    Copy(BackupTask.Copy task, TaskObserver observer) {
+    Copy(BackupTask.Copy task, int alternativeNumber, TaskObserver observer) {
       super(observer);
+      this.alternativeNumber = alternativeNumber;
+      scanner = new StoreFileScanner(task.getFile().getStartOffset());
       this.task = task;
       id = StoreFileId.of(task.getClusterId(), task.getFile());
       sizeBytes = task.getFile().getSizeBytes();
@@ -173,7 +212,8 @@ public record FileTransfers(
         long offset = requestedBytes;
         int length = (int) Math.min(cluster.getChunkLength(), sizeBytes - offset);
         pendingReads.add(
-            awaitPermit(length).thenCompose(unused -> cluster.readChunk(task, offset, length)));
+            awaitPermit(length)
+                .thenCompose(unused -> cluster.readChunk(task, offset, length, alternativeNumber)));
         requestedBytes += length;
       }
       return pendingReads
@@ -182,10 +222,25 @@ public record FileTransfers(
               chunk ->
                   io.runTask(
                           () -> {
+                            verifyChunk(chunk);
                             checksum.update(chunk.asReadOnlyByteBuffer());
                             writer.appendBytes(chunk);
                           })
                       .thenRun(() -> addProgress(chunk.size())));
+    }
+
+    /** Faulty memory of a file server can change a byte under a valid page checksum. */
+    private void verifyChunk(ByteString chunk) {
+      scanner.addBytes(chunk.asReadOnlyByteBuffer());
+      scannedBytes += chunk.size();
+      if (scanner.getState() == StoreFileScanner.State.CORRUPTED
+          || (scannedBytes == sizeBytes && scanner.getState() != StoreFileScanner.State.COMPLETE)) {
+        hasInvalidContent = true;
+        throw new StoreException(
+            ErrorCode.CORRUPTED,
+            "store file %s is corrupted: every copy in the cluster fails its block checksums"
+                .formatted(Long.toUnsignedString(task.getFile().getFileId())));
+      }
     }
 
     private BackupTaskResult commitCopy(BackupStorage.ObjectWriter writer) throws IOException {

@@ -59,10 +59,12 @@ public interface FileService {
   CompletableFuture<byte[]> read(long fileId, long offset, int length);
 
   /**
-   * As {@link #read}, for a caller that verifies no checksum in the content. The bytes are from a
-   * replica that has passed them, if one does. The first call waits for a scan of the whole file.
+   * As {@link #read} if {@code alternativeNumber} is 0. A caller that has found a wrong checksum in
+   * the content passes 1, 2 and so on. Each reads one replica or omits one shard, modulo their
+   * count, and requests a verification.
    */
-  default CompletableFuture<byte[]> readVerifiedReplica(long fileId, long offset, int length) {
+  default CompletableFuture<byte[]> readAlternative(
+      long fileId, long offset, int length, int alternativeNumber) {
     return read(fileId, offset, length);
   }
 

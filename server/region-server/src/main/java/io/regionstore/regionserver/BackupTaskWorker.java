@@ -192,10 +192,12 @@ final class BackupTaskWorker {
     }
 
     @Override
-    public CompletableFuture<ByteString> readChunk(BackupTask.Copy task, long offset, int length) {
+    public CompletableFuture<ByteString> readChunk(
+        BackupTask.Copy task, long offset, int length, int alternativeNumber) {
       BackupFile file = task.getFile();
       return fileService
-          .readVerifiedReplica(file.getFileId(), file.getStartOffset() + offset, length)
+          .readAlternative(
+              file.getFileId(), file.getStartOffset() + offset, length, alternativeNumber)
           .thenApply(UnsafeByteOperations::unsafeWrap);
     }
 

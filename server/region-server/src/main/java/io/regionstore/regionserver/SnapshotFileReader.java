@@ -47,7 +47,10 @@ final class SnapshotFileReader {
     }
     pendingReadCount++;
     return resolveHandle(request.getFile())
-        .thenCompose(file -> readRange(file, request.getOffset(), request.getLength()))
+        .thenCompose(
+            file ->
+                readRange(
+                    file, request.getOffset(), request.getLength(), request.getAlternativeNumber()))
         .whenComplete((_, _) -> pendingReadCount--)
         .thenApply(FileChunks::createChunk);
   }
@@ -69,13 +72,14 @@ final class SnapshotFileReader {
             });
   }
 
-  private CompletableFuture<byte[]> readRange(FileReference file, long offset, int length) {
+  private CompletableFuture<byte[]> readRange(
+      FileReference file, long offset, int length, int alternativeNumber) {
     // The rest of the physical file may hold other tables.
     checkArgument(
         offset >= 0 && offset <= file.getFileSizeBytes() - length,
         "offset=%d and length=%d lie outside a store file of %d bytes"
             .formatted(offset, length, file.getFileSizeBytes()));
-    return fileService.readVerifiedReplica(
-        file.getFileId(), file.getStartOffset() + offset, length);
+    return fileService.readAlternative(
+        file.getFileId(), file.getStartOffset() + offset, length, alternativeNumber);
   }
 }

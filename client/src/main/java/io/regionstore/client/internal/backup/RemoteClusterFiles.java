@@ -48,12 +48,14 @@ final class RemoteClusterFiles implements ClusterFiles {
 
   /** Each chunk is retried by itself, on any server. */
   @Override
-  public CompletableFuture<ByteString> readChunk(BackupTask.Copy task, long offset, int length) {
+  public CompletableFuture<ByteString> readChunk(
+      BackupTask.Copy task, long offset, int length, int alternativeNumber) {
     ReadSnapshotFileRequest request =
         ReadSnapshotFileRequest.newBuilder()
             .setFile(task.getSource())
             .setOffset(offset)
             .setLength(length)
+            .setAlternativeNumber(alternativeNumber)
             .build();
     return runTransfer(
         new TransferRetryBudget(context),

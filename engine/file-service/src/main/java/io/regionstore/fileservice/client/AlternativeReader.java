@@ -6,6 +6,7 @@ import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.catalog.ShardLayouts;
 import io.regionstore.fileservice.erasure.ErasureCode;
 import io.regionstore.fileservice.wire.FileRecord;
+import io.regionstore.fileservice.wire.ReplicaLocation;
 import io.regionstore.fileservice.wire.VerifyRequest;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
@@ -60,28 +61,65 @@ final class AlternativeReader {
     return result;
   }
 
+  /** The result depends only on the record, so all chunks of a copy come from the same sources. */
+  static FileRecord selectAlternative(FileRecord file, int alternativeNumber) {
+    List<FileRecord> alternatives =
+        file.hasShards()
+            ? omitEachShard(file)
+            : file.getReplicasList().stream()
+                .map(replica -> isolateReplica(file, replica))
+                .toList();
+    return alternatives.get(Math.floorMod(alternativeNumber - 1, alternatives.size()));
+  }
+
+  private static FileRecord isolateReplica(FileRecord file, ReplicaLocation replica) {
+    return file.toBuilder().clearReplicas().addReplicas(replica).build();
+  }
+
   static boolean isCorruption(Throwable failure) {
     return StoreException.getCode(failure) == ErrorCode.CORRUPTED;
   }
 
   /** The servers report a failure in their inventories, so the responses are not needed. */
   void requestVerification(long fileId, FileRecord file) {
-    if (!file.hasShards() && recentlyVerifiedFileIds.add(fileId)) {
-      loop.schedule(MIN_VERIFICATION_INTERVAL, () -> recentlyVerifiedFileIds.remove(fileId));
+    if (!recentlyVerifiedFileIds.add(fileId)) {
+      return;
+    }
+    loop.schedule(MIN_VERIFICATION_INTERVAL, () -> recentlyVerifiedFileIds.remove(fileId));
+    if (file.hasShards()) {
+      requestShardVerifications(fileId, file);
+    } else {
       VerifyRequest request =
           VerifyRequest.newBuilder().setFileId(fileId).setLength(file.getSealedLength()).build();
-      for (RemoteServer server : directory.getServers(file)) {
-        Futures.logFailure(
-            server.call(FileMethods.VERIFY_CONTENT, request, MIN_VERIFICATION_INTERVAL),
-            "verifying the replica of fileId=%d on %s".formatted(fileId, server.getName()));
-      }
+      directory.getServers(file).forEach(server -> sendVerifyRequest(server, request));
     }
+  }
+
+  private void requestShardVerifications(long fileId, FileRecord file) {
+    ErasureCode code = ErasureCode.fromLayout(file.getShards());
+    List<RemoteServer> holders = directory.getServers(file.getShards());
+    for (int index = 0; index < file.getShards().getChecksumsCount(); index++) {
+      sendVerifyRequest(
+          holders.get(index),
+          VerifyRequest.newBuilder()
+              .setFileId(code.getShardId(fileId, index))
+              .setLength(code.getShardLength(file.getSealedLength()))
+              .setShardChecksum(file.getShards().getChecksums(index))
+              .build());
+    }
+  }
+
+  private static void sendVerifyRequest(RemoteServer server, VerifyRequest request) {
+    Futures.logFailure(
+        server.call(FileMethods.VERIFY_CONTENT, request, MIN_VERIFICATION_INTERVAL),
+        "verifying the replica of fileId=%d on %s"
+            .formatted(request.getFileId(), server.getName()));
   }
 
   private List<FileRecord> isolateEachReplica(FileRecord file) {
     return file.getReplicasList().stream()
         .sorted(Comparator.comparing(it -> !directory.getServer(it.getServerName()).isResponsive()))
-        .map(replica -> file.toBuilder().clearReplicas().addReplicas(replica).build())
+        .map(replica -> isolateReplica(file, replica))
         .toList();
   }
 

@@ -177,8 +177,11 @@ public final class FileServiceClient implements FileService {
   }
 
   @Override
-  public CompletableFuture<byte[]> readVerifiedReplica(long fileId, long offset, int length) {
-    return reader.readVerifiedReplica(fileId, offset, length);
+  public CompletableFuture<byte[]> readAlternative(
+      long fileId, long offset, int length, int alternativeNumber) {
+    return alternativeNumber == 0
+        ? read(fileId, offset, length)
+        : reader.readAlternative(fileId, offset, length, alternativeNumber);
   }
 
   @Override

@@ -16,7 +16,6 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -67,38 +66,18 @@ final class SealedFileReader {
             });
   }
 
-  /** Shards are built only from verified replicas. */
-  CompletableFuture<byte[]> readVerifiedReplica(long fileId, long offset, int length) {
-    return readVerifiedReplica(locateFile(fileId, offset + length), fileId, offset, length)
-        .exceptionallyCompose(
-            _ ->
-                readVerifiedReplica(
-                    reloadIfReachable(fileId, offset + length), fileId, offset, length));
-  }
-
-  private CompletableFuture<byte[]> readVerifiedReplica(
-      CompletableFuture<LocatedFile> locatedFile, long fileId, long offset, int length) {
-    return locatedFile
-        .thenCompose(
-            located ->
-                located.file().hasShards()
-                    ? completedFuture(Optional.<FileRecord>empty())
-                    : new VerifiedReplicaFinder(directory, fileId, located.file()).findReplica())
-        .thenCompose(
-            replica ->
-                replica
-                    .map(
-                        file ->
-                            readRange(completedFuture(file), fileId, offset, length)
-                                .exceptionallyCompose(
-                                    failure ->
-                                        AlternativeReader.isCorruption(failure)
-                                            ? Futures.fail(
-                                                ErrorCode.UNAVAILABLE,
-                                                "a verified replica of fileId=%d has a corrupt page"
-                                                    .formatted(fileId))
-                                            : failedFuture(failure)))
-                    .orElseGet(() -> read(fileId, offset, length)));
+  CompletableFuture<byte[]> readAlternative(
+      long fileId, long offset, int length, int alternativeNumber) {
+    Function<LocatedFile, CompletableFuture<byte[]>> attempt =
+        located -> {
+          alternativeReader.requestVerification(fileId, located.file());
+          FileRecord alternative =
+              AlternativeReader.selectAlternative(located.file(), alternativeNumber);
+          return readRange(completedFuture(alternative), fileId, offset, length);
+        };
+    return locateFile(fileId, offset + length)
+        .thenCompose(attempt)
+        .exceptionallyCompose(_ -> reloadIfReachable(fileId, offset + length).thenCompose(attempt));
   }
 
   void requestVerification(long fileId) {

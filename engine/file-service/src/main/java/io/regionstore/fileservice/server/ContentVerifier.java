@@ -14,9 +14,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
 
 /**
  * Passes this server's replicas through a {@link ContentScanner}, and records failures for the
@@ -33,21 +35,6 @@ final class ContentVerifier {
   ContentVerifier(EventLoop loop, Supplier<ContentScanner> scannerFactory) {
     this.loop = loop;
     this.scannerFactory = scannerFactory;
-  }
-
-  /** As {@link #verifyReplica}, but reads nothing after a success of this method. */
-  CompletableFuture<Boolean> verifyReplicaOnce(Replica replica, long length) {
-    if (replica.hasPassedVerification(length)) {
-      return completedFuture(true);
-    }
-    return verifyReplica(replica, length)
-        .thenApply(
-            isValid -> {
-              if (isValid) {
-                replica.recordPassedVerification(length);
-              }
-              return isValid;
-            });
   }
 
   /** Returns whether the first {@code length} bytes pass. Concurrent calls share one scan. */
@@ -76,26 +63,26 @@ final class ContentVerifier {
     return verification;
   }
 
+  /** Marks {@code shard} as damaged unless its CRC32C is {@code expectedChecksum}. */
+  CompletableFuture<Boolean> verifyShard(Replica shard, long length, int expectedChecksum) {
+    var checksum = new CRC32C();
+    return readChunks(shard, length, _ -> Futures.completedVoid(), checksum::update)
+        .thenApply(
+            _ -> {
+              boolean isValid = (int) checksum.getValue() == expectedChecksum;
+              if (!isValid) {
+                shard.markContentInvalid();
+              }
+              return isValid;
+            });
+  }
+
   /** Reads the first {@code length} bytes, each chunk after the permit for its length. */
   CompletableFuture<Boolean> scanReplica(
       Replica replica, long length, IntFunction<CompletableFuture<Void>> awaitPermit) {
     ContentScanner scanner =
         ShardIds.isShardId(replica.getFileId()) ? ContentScanner.ACCEPT_ALL : scannerFactory.get();
-    List<Long> offsets =
-        LongStream.iterate(0, it -> it < length, it -> it + FileMethods.CHUNK_BYTES)
-            .boxed()
-            .toList();
-    return AsyncLoops.forEach(
-            loop,
-            offsets,
-            1,
-            offset -> {
-              int chunkLength = (int) Math.min(FileMethods.CHUNK_BYTES, length - offset);
-              return awaitPermit
-                  .apply(chunkLength)
-                  .thenCompose(_ -> replica.read(Priority.BULK_READ, offset, chunkLength))
-                  .thenAccept(scanner::addBytes);
-            })
+    return readChunks(replica, length, awaitPermit, scanner::addBytes)
         .thenApply(
             _ -> {
               if (!scanner.isValid()) {
@@ -103,5 +90,27 @@ final class ContentVerifier {
               }
               return scanner.isValid();
             });
+  }
+
+  private CompletableFuture<Void> readChunks(
+      Replica replica,
+      long length,
+      IntFunction<CompletableFuture<Void>> awaitPermit,
+      Consumer<byte[]> consumer) {
+    List<Long> offsets =
+        LongStream.iterate(0, it -> it < length, it -> it + FileMethods.CHUNK_BYTES)
+            .boxed()
+            .toList();
+    return AsyncLoops.forEach(
+        loop,
+        offsets,
+        1,
+        offset -> {
+          int chunkLength = (int) Math.min(FileMethods.CHUNK_BYTES, length - offset);
+          return awaitPermit
+              .apply(chunkLength)
+              .thenCompose(_ -> replica.read(Priority.BULK_READ, offset, chunkLength))
+              .thenAccept(consumer);
+        });
   }
 }

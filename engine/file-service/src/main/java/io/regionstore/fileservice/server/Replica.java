@@ -41,9 +41,6 @@ abstract sealed class Replica permits FileReplica, JournalReplica {
   /** The length of the prefix that has last failed a content scanner, or -1. */
   private long failedVerificationLength = -1;
 
-  /** The length of the prefix that has last passed a content scanner for a backup, or -1. */
-  private long passedVerificationLength = -1;
-
   private @Nullable AppendForwarder forwarder;
 
   /** The offset of the writer's next append. */
@@ -175,14 +172,6 @@ abstract sealed class Replica permits FileReplica, JournalReplica {
     return hasInvalidContent;
   }
 
-  final void recordPassedVerification(long length) {
-    passedVerificationLength = length;
-  }
-
-  final boolean hasPassedVerification(long length) {
-    return length == passedVerificationLength && !hasFailedVerification(length);
-  }
-
   final void recordFailedVerification(long length) {
     failedVerificationLength = length;
   }
@@ -197,7 +186,6 @@ abstract sealed class Replica permits FileReplica, JournalReplica {
     if (failure != null
         && (StoreException.getCode(failure) == ErrorCode.CORRUPTED
             || Futures.unwrap(failure) instanceof DiskScheduler.DiskException)) {
-      passedVerificationLength = -1;
       if (recordDamage()) {
         LOGGER.warn(
             "the replica of fileId={} is damaged: {}",

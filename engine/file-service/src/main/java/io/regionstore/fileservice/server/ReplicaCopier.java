@@ -8,6 +8,7 @@ import io.regionstore.fileservice.catalog.Catalog;
 import io.regionstore.fileservice.catalog.ShardLayouts;
 import io.regionstore.fileservice.disk.DiskScheduler.Priority;
 import io.regionstore.fileservice.disk.Extent;
+import io.regionstore.fileservice.disk.Page;
 import io.regionstore.fileservice.disk.SpaceClass;
 import io.regionstore.fileservice.erasure.ShardIds;
 import io.regionstore.fileservice.wire.BuildRequest;
@@ -19,6 +20,7 @@ import io.regionstore.runtime.AsyncLoops;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
+import io.regionstore.runtime.StoreException;
 import io.regionstore.runtime.Throttle;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,8 +30,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Completes this server's replicas from other servers, and removes those that the catalog does not
@@ -48,16 +53,19 @@ final class ReplicaCopier {
   private final EventLoop loop;
   private final Catalog catalog;
   private final ReplicaStore store;
+  private final ContentVerifier verifier;
   private final LongSupplier sendBytesPerSecond;
   private final Throttle receiveThrottle;
   private final Throttle sendThrottle;
   private final Map<Long, CompletableFuture<?>> lastTasksByFileId = new HashMap<>();
 
-  ReplicaCopier(ProcessContext context, Catalog catalog, ReplicaStore store) {
+  ReplicaCopier(
+      ProcessContext context, Catalog catalog, ReplicaStore store, ContentVerifier verifier) {
     this.context = context;
     this.loop = context.environment().getEventLoop();
     this.catalog = catalog;
     this.store = store;
+    this.verifier = verifier;
     Supplier<Long> receiveBytesPerSecond =
         context.settings().watchValue(FileServiceSettings.REPAIR_RATE);
     this.sendBytesPerSecond = () -> SEND_RATE_FACTOR * receiveBytesPerSecond.get();
@@ -142,6 +150,9 @@ final class ReplicaCopier {
     private int sourceIndex;
     private long offset;
 
+    /** The damaged replica whose readable pages take precedence over those of the sources. */
+    private @Nullable Replica preservedReplica;
+
     Transfer(CopyRequest request) {
       this.request = request;
       this.priority = request.getIsRecovery() ? Priority.URGENT : Priority.BULK_WRITE;
@@ -157,12 +168,95 @@ final class ReplicaCopier {
           .exceptionally(failure -> Extent.EMPTY.withDamage())
           .thenCompose(
               extent ->
-                  extent.isDamaged() ? rebuildReplica() : fillReplica(replica, extent.length()));
+                  extent.isDamaged()
+                      ? replaceReplica(replica)
+                      : fillReplica(replica, extent.length()));
     }
 
     private CompletableFuture<Void> rebuildReplica() {
       return store.rebuildReplica(
           request.getFileId(), request.getIsRecovery(), replica -> fillReplica(replica, 0));
+    }
+
+    /**
+     * A read error may have been transient, so {@code damaged} may have the only right bytes. A
+     * copy that fails its content checksums therefore replaces only the pages that are corrupt.
+     */
+    private CompletableFuture<Void> replaceReplica(Replica damaged) {
+      return store
+          .rebuildReplica(
+              request.getFileId(),
+              request.getIsRecovery(),
+              copy -> fillReplica(copy, 0).thenCompose(_ -> verifyCopy(copy)))
+          .exceptionallyCompose(
+              failure -> {
+                if (StoreException.getCode(failure) != ErrorCode.CORRUPTED) {
+                  return CompletableFuture.failedFuture(failure);
+                }
+                preservedReplica = damaged;
+                return rebuildReplica();
+              });
+    }
+
+    private CompletableFuture<Void> verifyCopy(Replica copy) {
+      return verifier
+          .scanReplica(copy, request.getLength(), _ -> Futures.completedVoid())
+          .thenCompose(
+              isValid ->
+                  isValid
+                      ? Futures.completedVoid()
+                      : Futures.fail(
+                          ErrorCode.CORRUPTED,
+                          "the copy of fileId=%d fails its content checksums"
+                              .formatted(request.getFileId())));
+    }
+
+    /** Overwrites {@code bytes} with what {@link #preservedReplica} can read of {@code range}. */
+    private CompletableFuture<Void> overlayReadablePages(RangeRequest range, byte[] bytes) {
+      Replica replica = preservedReplica;
+      if (replica == null) {
+        return Futures.completedVoid();
+      }
+      return ignoreCorruption(
+          replica
+              .loadExtent(priority)
+              .thenCompose(
+                  extent ->
+                      overlayRange(
+                          replica,
+                          range.offset(),
+                          Math.min(range.offset() + range.length(), extent.length()),
+                          bytes)));
+    }
+
+    private CompletableFuture<Void> overlayRange(
+        Replica replica, long startOffset, long endOffset, byte[] bytes) {
+      LongUnaryOperator findPageEnd =
+          it -> (it / Page.MAX_PAYLOAD_BYTES + 1) * Page.MAX_PAYLOAD_BYTES;
+      return AsyncLoops.forEach(
+          loop,
+          LongStream.iterate(startOffset, it -> it < endOffset, findPageEnd).boxed().toList(),
+          1,
+          pageOffset -> {
+            int length =
+                (int) (Math.min(findPageEnd.applyAsLong(pageOffset), endOffset) - pageOffset);
+            return ignoreCorruption(
+                replica
+                    .read(priority, pageOffset, length)
+                    .thenAccept(
+                        page ->
+                            System.arraycopy(
+                                page, 0, bytes, (int) (pageOffset - startOffset), length)));
+          });
+    }
+
+    /** Repair tries again after a disk error. A log's recovery cannot wait for a bad sector. */
+    private CompletableFuture<Void> ignoreCorruption(CompletableFuture<Void> read) {
+      return read.exceptionallyCompose(
+          failure ->
+              StoreException.getCode(failure) == ErrorCode.CORRUPTED || request.getIsRecovery()
+                  ? Futures.completedVoid()
+                  : CompletableFuture.failedFuture(failure));
     }
 
     private CompletableFuture<Void> fillReplica(Replica replica, long startOffset) {
@@ -186,6 +280,7 @@ final class ReplicaCopier {
       }
       return permit
           .thenCompose(_ -> readChunk(range, new ArrayList<>()))
+          .thenCompose(bytes -> overlayReadablePages(range, bytes).thenApply(_ -> bytes))
           .thenCompose(bytes -> replica.appendCopy(priority, range.offset(), bytes));
     }
 

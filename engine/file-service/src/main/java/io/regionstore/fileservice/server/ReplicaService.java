@@ -101,7 +101,7 @@ final class ReplicaService {
     this.batchingMode = batchingMode;
     this.segmentCreationListener = segmentCreationListener;
     this.tombstones = new Tombstones(context.environment().getEventLoop());
-    this.copier = new ReplicaCopier(context, catalog, store);
+    this.copier = new ReplicaCopier(context, catalog, store, verifier);
     this.isDecommissioning = context.settings().get(FileServiceSettings.DECOMMISSION);
     this.maxQueuedBytes = context.settings().watchValue(FileServiceSettings.MAX_QUEUED_SIZE);
   }
@@ -266,8 +266,8 @@ final class ReplicaService {
   private CompletableFuture<VerifyResponse> verifyContent(VerifyRequest request) {
     checkDisk();
     Replica replica = store.getReplica(request.getFileId());
-    return (request.getAcceptsEarlierSuccess()
-            ? verifier.verifyReplicaOnce(replica, request.getLength())
+    return (request.hasShardChecksum()
+            ? verifier.verifyShard(replica, request.getLength(), request.getShardChecksum())
             : verifier.verifyReplica(replica, request.getLength()))
         .thenApply(isValid -> VerifyResponse.newBuilder().setIsValid(isValid).build());
   }

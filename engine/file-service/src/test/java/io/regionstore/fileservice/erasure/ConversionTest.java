@@ -364,6 +364,71 @@ class ConversionTest {
   }
 
   @Test
+  void rebuildsDifferingShardAfterFailedDecoding() throws IOException {
+    long fileId = fixture.writeConvertedFile(FILE_LENGTH);
+    ShardFixture.invertFirstByte(fixture.getHolder(fileId, 0), fixture.getShardId(fileId, 0));
+
+    fixture.cluster.await(readExpectedByte(fileId, fixture.contentsByFileId.get(fileId)[0]));
+    fixture.cluster.runForSeconds(5);
+    assertThat(fixture.checkHealth().underReplicatedFileCount()).isOne();
+    fixture.startMaster();
+    fixture.cluster.runForSeconds(60);
+
+    assertOnlyCorrectCopies(fileId, 9);
+  }
+
+  /** The errors mark both correct replicas as damaged. A corrupt page lasts beyond them. */
+  @ParameterizedTest
+  @CsvSource({"3, false", "3, true", "6, false"})
+  void overwritesNoCorrectReplicaAfterTransientReadErrors(int serverCount, boolean hasCorruptPage)
+      throws IOException {
+    fixture = new ShardFixture(1, serverCount, SLOW_SCRUB_SETTINGS);
+    long fileId = writeFileAfterStartOfScrub();
+    List<Node> holders = fixture.cluster.getReplicaNodes(fixture.client, fileId);
+    ShardFixture.invertFirstByte(holders.getFirst(), fileId);
+    for (Node holder : holders.subList(1, 3)) {
+      String name = holder.findReplicaName(fileId).orElseThrow();
+      holder.disk.setReadErrorCondition((fileName, _) -> fileName.equals(name));
+      fixture.cluster.awaitFailure(
+          fixture
+              .client
+              .files()
+              .getDirectory()
+              .getServer(holder.name)
+              .call(
+                  FileMethods.READ_BULK,
+                  new RangeRequest(fileId, 0, FILE_LENGTH),
+                  Duration.ofSeconds(1)));
+      holder.disk.setReadErrorCondition(null);
+      if (hasCorruptPage) {
+        holder.disk.corruptByte(name, 2 * Page.BYTES + Page.HEADER_BYTES);
+      }
+    }
+
+    startVerifyingRepairer(fixture.contentsByFileId.get(fileId));
+    fixture.cluster.runForSeconds(60);
+    // Without a scrubber, only a reader finds the differing replica.
+    fixture.client.files().requestVerification(fileId);
+    fixture.cluster.runForSeconds(60);
+
+    assertOnlyCorrectCopies(fileId, 3);
+  }
+
+  @Test
+  void repairsCorruptPageAlthoughNoReplicaPassesItsChecksums() {
+    fixture = new ShardFixture(1, 3);
+    long fileId = fixture.writeFile(FILE_LENGTH);
+    Node holder = fixture.cluster.getReplicaNodes(fixture.client, fileId).getFirst();
+    holder.disk.corruptByte(
+        holder.findReplicaName(fileId).orElseThrow(), 2 * Page.BYTES + Page.HEADER_BYTES);
+
+    startVerifyingRepairer(new byte[FILE_LENGTH]);
+    fixture.cluster.runForSeconds(120);
+
+    assertOnlyCorrectCopies(fileId, 3);
+  }
+
+  @Test
   void reportsFailedDecodingAsCorruptionOnlyIfAllReplicasRespond() {
     long fileId = fixture.writeFile(FILE_LENGTH);
     byte absentByte = (byte) ~fixture.contentsByFileId.get(fileId)[0];

@@ -1,5 +1,6 @@
 package io.regionstore.storage.file;
 
+import io.regionstore.protocol.StoreFileFraming;
 import io.regionstore.runtime.ArrayScope;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
@@ -14,7 +15,6 @@ import io.regionstore.storage.row.Bytes;
 import io.regionstore.storage.row.CellIndex;
 import io.regionstore.storage.row.Slice;
 import java.util.concurrent.CompletableFuture;
-import java.util.zip.CRC32C;
 import java.util.zip.DataFormatException;
 
 /**
@@ -30,12 +30,12 @@ import java.util.zip.DataFormatException;
  * the CRC32C of the block's 8-byte file offset and all that follows the checksum.
  */
 public final class BlockCodec {
-  static final int HEADER_BYTES = 13;
+  static final int HEADER_BYTES = StoreFileFraming.HEADER_BYTES;
 
   public static final byte DATA_KIND = 1;
   static final byte INDEX_KIND = 2;
   public static final byte FILTER_KIND = 3;
-  static final byte SUMMARY_KIND = 4;
+  static final byte SUMMARY_KIND = StoreFileFraming.SUMMARY_KIND;
 
   /** Holds one {@link ExternalValue}. */
   public static final byte VALUE_KIND = 5;
@@ -47,8 +47,8 @@ public final class BlockCodec {
 
   static final int SKIP_BLOCK_BYTES = HEADER_BYTES + Integer.BYTES;
 
-  private static final int KIND_OFFSET = 4;
-  private static final int PAYLOAD_LENGTH_OFFSET = 5;
+  private static final int KIND_OFFSET = StoreFileFraming.KIND_OFFSET;
+  private static final int PAYLOAD_LENGTH_OFFSET = StoreFileFraming.PAYLOAD_LENGTH_OFFSET;
   private static final int CONTENT_LENGTH_OFFSET = 9;
 
   private static final int ZSTD_FLAG = 0x80;
@@ -128,7 +128,7 @@ public final class BlockCodec {
   }
 
   public static byte getKind(byte[] array, int offset) {
-    return (byte) (array[offset + KIND_OFFSET] & ~(ZSTD_FLAG | COLUMNAR_FLAG | TEMPLATE_FLAG));
+    return (byte) (array[offset + KIND_OFFSET] & StoreFileFraming.KIND_MASK);
   }
 
   /** Returns whether the block at {@code offset} has an encoding that release 0.3.0 lacks. */
@@ -245,18 +245,6 @@ public final class BlockCodec {
   }
 
   private static int computeChecksum(byte[] array, int offset, int length, long fileOffset) {
-    return (int) startChecksum(array, offset, length, fileOffset).getValue();
-  }
-
-  /**
-   * Returns the checksum of the first {@code length} bytes of a block, which the caller extends.
-   */
-  static CRC32C startChecksum(byte[] array, int offset, int length, long fileOffset) {
-    byte[] offsetBytes = new byte[Long.BYTES];
-    Bytes.setLong(offsetBytes, 0, fileOffset);
-    var checksum = new CRC32C();
-    checksum.update(offsetBytes);
-    checksum.update(array, offset + KIND_OFFSET, length - KIND_OFFSET);
-    return checksum;
+    return (int) StoreFileFraming.startChecksum(array, offset, length, fileOffset).getValue();
   }
 }

@@ -1,6 +1,7 @@
 package io.regionstore.storage.file;
 
-import io.regionstore.storage.file.StoreFileScanner.State;
+import io.regionstore.protocol.StoreFileScanner;
+import io.regionstore.protocol.StoreFileScanner.State;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

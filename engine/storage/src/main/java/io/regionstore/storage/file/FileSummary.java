@@ -1,8 +1,14 @@
 package io.regionstore.storage.file;
 
+import static io.regionstore.protocol.StoreFileFraming.FORMAT_VERSION;
+import static io.regionstore.protocol.StoreFileFraming.MAGIC;
+import static io.regionstore.protocol.StoreFileFraming.MIN_FORMAT_VERSION;
+import static io.regionstore.protocol.StoreFileFraming.isKnownVersion;
+
 import io.regionstore.protocol.ByteReader;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.FileReference;
+import io.regionstore.protocol.StoreFileFraming;
 import io.regionstore.storage.cache.Cacheable;
 import io.regionstore.storage.row.Bytes;
 import io.regionstore.storage.row.Slice;
@@ -43,23 +49,15 @@ public record FileSummary(
    */
   public static final int MAX_ROW_INDEX_BYTES = 4 << 20;
 
-  static final int FOOTER_BYTES = 16;
+  static final int FOOTER_BYTES = StoreFileFraming.FOOTER_BYTES;
 
   // The handles in the value of a partition's entry. Only row partitions have filters.
   public static final int INDEX_HANDLE = 0;
   static final int KEY_FILTER_HANDLE = 1;
   static final int SERIES_FILTER_HANDLE = 2;
 
-  private static final int FORMAT_VERSION = 3;
-
   /** The version of a file without columnar or template blocks, which release 0.3.0 can read. */
   private static final int ROW_FORMAT_VERSION = 2;
-
-  /** Version 1 differs from 2 only in that it has no zstd blocks. */
-  private static final int MIN_FORMAT_VERSION = 1;
-
-  /** "RGNSTORE" in ASCII. */
-  private static final long MAGIC = 0x52474e53544f5245L;
 
   static FileSummary decode(byte[] content) {
     var reader = new ByteReader();
@@ -103,18 +101,6 @@ public record FileSummary(
         .putInt(needsVersion3 ? FORMAT_VERSION : ROW_FORMAT_VERSION)
         .putLong(MAGIC)
         .array();
-  }
-
-  /** Returns whether {@code footer} can follow a summary block of {@code summaryLength} bytes. */
-  static boolean isValidFooter(byte[] footer, long summaryLength) {
-    ByteBuffer fields = ByteBuffer.wrap(footer);
-    return fields.getInt() == summaryLength
-        && isKnownVersion(fields.getInt())
-        && fields.getLong() == MAGIC;
-  }
-
-  private static boolean isKnownVersion(int version) {
-    return version >= MIN_FORMAT_VERSION && version <= FORMAT_VERSION;
   }
 
   /** Returns the summary's handle from the last bytes of a file, or throws {@code CORRUPTED}. */

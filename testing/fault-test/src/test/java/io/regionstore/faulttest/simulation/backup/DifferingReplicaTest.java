@@ -3,22 +3,33 @@ package io.regionstore.faulttest.simulation.backup;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.regionstore.client.BackupOptions;
 import io.regionstore.faulttest.simulation.Node;
+import io.regionstore.faulttest.simulation.ScriptedCluster;
+import io.regionstore.faulttest.simulation.SimulatedCluster;
 import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.disk.Page;
 import io.regionstore.fileservice.disk.ReplicaName;
+import io.regionstore.fileservice.erasure.ShardIds;
 import io.regionstore.runtime.Disk.DiskFile;
+import io.regionstore.runtime.ErrorCode;
 import io.regionstore.simulation.NetworkRule;
+import io.regionstore.simulation.Simulation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,6 +37,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Replicas whose bytes are wrong under valid page checksums, as after a fault of memory. */
 class DifferingReplicaTest extends BackupFixture {
   private static final String LOGGED_VALUE = "Zq8#kV0!mT";
+  private static final Map<String, String> ERASURE_CODING_SETTINGS =
+      Map.of(
+          "file-service.erasure-coding-age",
+          "1s",
+          "file-service.erasure-coding-min-size",
+          "1B",
+          "region.flush-size",
+          "16MiB",
+          "region.log-max-size",
+          "64MiB",
+          "storage.max-file-size",
+          "1GiB");
 
   private record DiskPage(Node node, String fileName, int index) {}
 
@@ -120,6 +143,86 @@ class DifferingReplicaTest extends BackupFixture {
     assertThat(restoreAndScan(script)).isEqualTo(expectedValues);
   }
 
+  @Test
+  void failsBackupIfAllReplicasDiffer() throws IOException {
+    for (DiskPage page : listReplicas(findStoreFileId())) {
+      invertByte(page, Page.HEADER_BYTES);
+    }
+
+    assertFailure(
+        script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT),
+        ErrorCode.CORRUPTED,
+        "fails its block checksums");
+  }
+
+  @Test
+  void backsUpNoDifferingShard() throws IOException {
+    var source =
+        new ScriptedCluster(new SimulatedCluster(new Simulation(1), ERASURE_CODING_SETTINGS, 10));
+    source.await(source.admin.createTable(ScriptedCluster.defineTable()));
+    source.put("a", expectedValues.getFirst());
+    source.await(source.admin.flushTable(TABLE));
+    source.simulation.runFor(Duration.ofSeconds(60));
+    assertThat(source.await(source.admin.checkCluster()).erasureCodedFiles()).isOne();
+    invertByte(
+        listPages(source, page -> page.index() == 1 && isLastDataShard(page)).getFirst(),
+        Page.HEADER_BYTES);
+
+    source.await(source.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
+
+    assertThat(restoreAndScan(source)).containsExactly(expectedValues.getFirst());
+  }
+
+  /** That shard has the store file's footer. */
+  private static boolean isLastDataShard(DiskPage page) {
+    return ReplicaName.parse(page.fileName())
+            .filter(it -> ShardIds.isShardId(it.fileId()))
+            .isPresent()
+        && page.node()
+            .getDisk()
+            .listFilesContaining("RGNSTORE".getBytes(ISO_8859_1))
+            .contains(page.fileName());
+  }
+
+  /** The location has what an interrupted backup of 0.4.0 has copied from a differing replica. */
+  @Test
+  @Tag("expected-failure")
+  void replacesDifferingCopyThatReleasedVersionHasStored() throws IOException {
+    createBackup();
+    Files.delete(
+        listFiles("").stream()
+            .filter(path -> path.getFileName().toString().startsWith("manifest-"))
+            .findAny()
+            .orElseThrow());
+    Path copy = listFiles(".store").getFirst();
+    byte[] content = Files.readAllBytes(copy);
+    content[content.length / 2] ^= 1;
+    var checksum = new CRC32C();
+    checksum.update(content);
+    Files.delete(copy);
+    Files.write(
+        Path.of(
+            copy.toString()
+                .replaceFirst("\\w+\\.store$", "%08x.store".formatted(checksum.getValue()))),
+        content);
+
+    assertThat(createBackup().number()).isOne();
+
+    assertThatThrownBy(() -> restoreAndScan(script))
+        .hasStackTraceContaining("the checksum or length of BlockHandle");
+  }
+
+  /** A scan of a whole replica can outlast every timeout on a slow disk. */
+  @Test
+  void backsUpIntactFilesWithoutScanByFileServer() {
+    NetworkRule verifications = script.countRequests(FileMethods.VERIFY_CONTENT);
+
+    createBackup();
+
+    assertThat(verifications.getMatchCount()).isZero();
+    assertThat(restoreAndScan(script)).isEqualTo(expectedValues);
+  }
+
   /** File servers would serve a replay from their memory, which has the right bytes. */
   private void restartAllServers() {
     List<Node> servers = script.cluster.getNodes(Node.Role.FILE_SERVER);
@@ -168,8 +271,13 @@ class DifferingReplicaTest extends BackupFixture {
   }
 
   private List<DiskPage> listPages(Predicate<DiskPage> predicate) throws IOException {
+    return listPages(script, predicate);
+  }
+
+  private static List<DiskPage> listPages(ScriptedCluster source, Predicate<DiskPage> predicate)
+      throws IOException {
     var pages = new ArrayList<DiskPage>();
-    for (Node node : script.cluster.getNodes(Node.Role.FILE_SERVER)) {
+    for (Node node : source.cluster.getNodes(Node.Role.FILE_SERVER)) {
       for (String name : node.getDisk().listFiles()) {
         try (DiskFile file = node.getDisk().openFile(name)) {
           IntStream.range(0, (int) (file.getSizeBytes() / Page.BYTES))

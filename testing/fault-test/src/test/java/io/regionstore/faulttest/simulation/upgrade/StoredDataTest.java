@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.client.AsyncTable;
+import io.regionstore.client.BackupOptions;
 import io.regionstore.client.Cell;
 import io.regionstore.client.RegionInfo;
 import io.regionstore.client.Retention;
@@ -67,6 +68,25 @@ class StoredDataTest {
     List<Row> rows = recoverRows(readImage("/stored-data/format-1-without-additions.zip"));
 
     checkVersions(rows, List.of(3, 2));
+  }
+
+  /** A backup verifies the block checksums and the footer of each file. */
+  @ParameterizedTest
+  @ValueSource(strings = {"format-1-without-additions", "format-1", "format-2", "0.3.0"})
+  void backsUpStoreFilesOfRelease(String imageName, @TempDir Path directory) throws IOException {
+    ClusterImage image = readImage("/stored-data/%s.zip".formatted(imageName));
+    var script =
+        new ScriptedCluster(
+            image.restore(
+                new Simulation(2),
+                Map.of("region.automatic-compaction", "false"),
+                FILE_SERVER_COUNT));
+    List<String> expectedValues = script.scanValues(TABLE);
+
+    script.await(script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
+    script.await(script.admin.restoreBackup(directory, "restored", BackupOptions.DEFAULT));
+
+    assertThat(script.scanValues("restored")).isNotEmpty().isEqualTo(expectedValues);
   }
 
   @Test

@@ -1,11 +1,11 @@
-package io.regionstore.storage.file;
+package io.regionstore.protocol;
 
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /** Verifies the block checksums and the footer of one store file, from its bytes in order. */
-final class StoreFileScanner {
-  enum State {
+public final class StoreFileScanner {
+  public enum State {
     HEADER,
     PAYLOAD,
     FOOTER,
@@ -13,24 +13,24 @@ final class StoreFileScanner {
     CORRUPTED
   }
 
-  private final ByteBuffer header = ByteBuffer.allocate(BlockCodec.HEADER_BYTES);
-  private final ByteBuffer footer = ByteBuffer.allocate(FileSummary.FOOTER_BYTES);
+  private final ByteBuffer header = ByteBuffer.allocate(StoreFileFraming.HEADER_BYTES);
+  private final ByteBuffer footer = ByteBuffer.allocate(StoreFileFraming.FOOTER_BYTES);
   private State state = State.HEADER;
   private CRC32C checksum = new CRC32C();
   private long blockOffset;
   private long remainingPayloadBytes;
 
   /** {@code startOffset} is the store file's offset in its physical file. */
-  StoreFileScanner(long startOffset) {
+  public StoreFileScanner(long startOffset) {
     this.blockOffset = startOffset;
   }
 
-  State getState() {
+  public State getState() {
     return state;
   }
 
   /** Consumes {@code input} up to the end of the store file, or up to a defect. */
-  void addBytes(ByteBuffer input) {
+  public void addBytes(ByteBuffer input) {
     while (input.hasRemaining() && state != State.COMPLETE && state != State.CORRUPTED) {
       state =
           switch (state) {
@@ -58,12 +58,15 @@ final class StoreFileScanner {
   }
 
   private long getBlockLength() {
-    return BlockCodec.getBlockLength(header.array(), 0);
+    return StoreFileFraming.HEADER_BYTES
+        + Integer.toUnsignedLong(header.getInt(StoreFileFraming.PAYLOAD_LENGTH_OFFSET));
   }
 
   private State startBlock() {
-    checksum = BlockCodec.startChecksum(header.array(), 0, BlockCodec.HEADER_BYTES, blockOffset);
-    remainingPayloadBytes = getBlockLength() - BlockCodec.HEADER_BYTES;
+    checksum =
+        StoreFileFraming.startChecksum(
+            header.array(), 0, StoreFileFraming.HEADER_BYTES, blockOffset);
+    remainingPayloadBytes = getBlockLength() - StoreFileFraming.HEADER_BYTES;
     return State.PAYLOAD;
   }
 
@@ -78,13 +81,14 @@ final class StoreFileScanner {
       return State.CORRUPTED;
     }
     blockOffset += getBlockLength();
-    return BlockCodec.getKind(header.array(), 0) == BlockCodec.SUMMARY_KIND
+    return (header.get(StoreFileFraming.KIND_OFFSET) & StoreFileFraming.KIND_MASK)
+            == StoreFileFraming.SUMMARY_KIND
         ? State.FOOTER
         : State.HEADER;
   }
 
   private State finishFooter() {
-    return FileSummary.isValidFooter(footer.array(), getBlockLength())
+    return StoreFileFraming.isValidFooter(footer.array(), getBlockLength())
         ? State.COMPLETE
         : State.CORRUPTED;
   }
