@@ -23,7 +23,7 @@ On real processes, the longest gap of any request was 0.2 s in one run each of a
 
 If the region server pauses with two of its log's file servers, the third no longer ends that known issue.
 
-A jump still counts while only one other replica contradicts it and no master can decide, because the server observes the same after a pause together with that replica. That takes a clock that jumps, a file server that is down or wrong too, and no master with a majority since its start.
+A jump still counts while only one other replica contradicts it and no master can decide, because the server observes the same after a pause together with that replica. That takes a clock that jumps or is ahead at its first reading, a file server that is down or wrong too, and no vote with a majority.
 A monotonic clock in the barrier's response could tell most such steps from a pause. That was not tried.
 
 Tests: `PausedHostTest#stepsOfOneClockStopNoRequestWithoutMaster`, `#fastClockStopsNoRequestWhileHalfOfRespondingHostsHaveIt`, `#putWithTimestampAwaitsNoVoteAfterPause`, and `ClockReplicaTest`.

@@ -313,7 +313,15 @@ public final class ClockVoters {
   }
 
   List<String> listUnresponsiveFileServerNames() {
-    return streamUnresponsiveVoters()
+    return selectFileServerNames(streamUnresponsiveVoters());
+  }
+
+  List<String> listFileServerNames() {
+    return selectFileServerNames(state.getClockVoters().stream());
+  }
+
+  private static List<String> selectFileServerNames(Stream<ClockVoter> voters) {
+    return voters
         .filter(voter -> voter.getRole() == NodeRole.FILE_SERVER)
         .map(ClockVoter::getName)
         .toList();

@@ -99,7 +99,7 @@ public final class ClusterClock {
   /** The monotonic time that all readings of the last vote follow. */
   private long voteStartMicros;
 
-  /** The file servers whose clocks the last vote lacks. */
+  /** The file servers whose clocks the last vote lacks, or all once the majority is lost. */
   private List<String> unreadFileServerNames = List.of();
 
   /** As {@link #voteStartMicros}, for the last vote that has bounded the lag. */
@@ -529,7 +529,11 @@ public final class ClusterClock {
     OptionalLong startMicros = voters.findVoteStartMicros();
     if (startMicros.isPresent()) {
       voteStartMicros = startMicros.getAsLong();
-      unreadFileServerNames = voters.listUnresponsiveFileServerNames();
+      // A host that was suspended or rebooted during a pause shows it only by its wall clock.
+      unreadFileServerNames =
+          hasSynchronized() && ClusterTimes.isStep(maxLagMicros)
+              ? voters.listFileServerNames()
+              : voters.listUnresponsiveFileServerNames();
       jumpDetector.recordVote(voteStartMicros);
       reportedLagMicros =
           ClusterTimes.filterForwardStep(

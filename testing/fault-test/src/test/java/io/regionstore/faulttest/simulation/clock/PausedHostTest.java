@@ -263,6 +263,26 @@ class PausedHostTest extends ClockScenario {
   }
 
   @Test
+  void voteWithoutMajorityDismissesNoPauseThatOnlySuspendedHostShows() {
+    setRetention(SHORT_AGE_LIMIT);
+    stopStandby();
+    addHostsUntilServersAreHalf().forEach(node -> node.getProcess().kill());
+    List<Node> fileServers = script.cluster.getNodes(Role.FILE_SERVER);
+    fileServers.getFirst().getProcess().kill();
+    script.put("other", "value");
+    pauseMachines(
+        script.cluster.getNodes().stream().filter(node -> node.getProcess().isAlive()).toList());
+    fileServers.getLast().getBootClock().addSuspend(PAUSE);
+    fileServers.getLast().setClockOffset(Duration.ZERO);
+
+    CompletableFuture<Void> put = script.table.put("row", FAMILY, "q", "value");
+    endPause();
+
+    script.await(put);
+    assertThat(script.get("row")).contains("value");
+  }
+
+  @Test
   void suspendExplainsNoLaterCorrection() {
     setRetention(Retention.keepFor(Duration.ofHours(1)));
     List.copyOf(script.cluster.getNodes()).forEach(_ -> script.cluster.addNode(Role.REGION_SERVER));
