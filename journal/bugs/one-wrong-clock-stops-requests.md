@@ -22,6 +22,7 @@ On real processes, the longest gap of any request was 0.2 s in one run each of a
 ## Cost
 
 If the region server pauses with two of its log's file servers, the third no longer ends that known issue.
+A tester's random checker lost one put and read one expired cell in such a pause, with a seed that had passed before this fix. The cause was not traced. Accepting the two file servers' readings only while no heartbeat arrives would narrow it, for one vote's delay after each jump. That was not tried.
 
 A jump still counts while only one other replica contradicts it and no master can decide, because the server observes the same after a pause together with that replica. That takes a clock that jumps or is ahead at its first reading, a file server that is down or wrong too, and no vote with a majority.
 A monotonic clock in the barrier's response could tell most such steps from a pause. That was not tried.
