@@ -199,7 +199,10 @@ One entry per bug: its trigger, its cause and the fix.
 - [The audit log omitted `node check-stop` and some denied commands](bugs/audit-log-omits-denied-commands.md)
 - [An automatic merge removes a boundary just after a split has succeeded at it](bugs/automatic-merge-undoes-requested-split.md)
 - [A write's backoff outlasts a range delete's lock](bugs/backoff-outlasts-range-lock.md)
+- [A backup copied a shard that was wrong under valid page checksums](bugs/backup-copies-a-differing-shard.md)
 - [Backup and restore fail on a healthy link of 8 Mbit/s](bugs/backup-fails-on-slow-link.md)
+- [A backup job that starts in an outage of the store fails after 15 s](bugs/backup-job-fails-early-in-outage.md)
+- [A backup of a replica in its first copy lacks most rows](bugs/backup-of-copying-replica-lacks-rows.md)
 - [A backup reused a corrupt object, and prune removed the last intact backup](bugs/backup-reuses-object-that-is-corrupt-under-its-etag.md)
 - [A backup reused an object that the store could not read](bugs/backup-reuses-unreadable-object.md)
 - [A verified backup with a boundary of 4,097 bytes did not restore](bugs/backup-with-long-boundary-does-not-restore.md)
@@ -215,9 +218,11 @@ One entry per bug: its trigger, its cause and the fix.
 - [The last replica of a chain reports missing writes as complete](bugs/chained-replica-ignores-first-hop.md)
 - [With a change stream, the metadata grew with the square of the splits](bugs/change-files-grow-with-square-of-splits.md)
 - [Stalled change consumers ended the gateway, and a catch-up failed partitions](bugs/change-pages-escape-gateway-memory.md)
+- [A change reader refuses a valid token after a restart of the masters](bugs/change-reader-refuses-token-of-newer-schema.md)
 - [A change reader skips changes after `completeOnTimeout`](bugs/change-reader-skips-changes-after-timeout.md)
 - [After a move, flushed changes cannot be read without a quorum](bugs/change-reads-fail-without-quorum.md)
 - [With a change stream, a crashed server's regions stayed offline on full disks](bugs/change-stream-doubles-spill.md)
+- [With a change stream, a cut-off master fences every region server](bugs/change-stream-makes-cut-off-master-fence-all-servers.md)
 - [A request for a change token fails after its table or stream was replaced](bugs/change-token-request-fails-after-stream-is-replaced.md)
 - [A change with millions of cells exhausted the gateway's heap](bugs/change-with-many-cells-exhausts-gateway-heap.md)
 - [Changes expire at once if half of the hosts start late](bugs/changes-expire-without-clock-majority.md)
@@ -278,6 +283,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A corrupt last commit of the journal passed as a torn write](bugs/corrupt-last-commit-passes-as-torn.md)
 - [A conditional write with a costly filter times out while its row is being written](bugs/costly-condition-starves-on-busy-row.md)
 - [Without a clock majority, a get with a costly filter returns an expired cell](bugs/costly-filter-returns-expired-cell.md)
+- [`createTable` fails while many other tables are dropped](bugs/creation-fails-beside-many-drops.md)
 - [A declaration during another coordinator's copy left no quorum](bugs/declaration-during-copy-leaves-no-quorum.md)
 - [A delayed `DropRowRange` deleted rows that were written after its repetition](bugs/delayed-gateway-call-deletes-later-writes.md)
 - [A delayed prune deleted the files of a later, verified backup](bugs/delayed-prune-deletes-files-of-later-backup.md)
@@ -309,6 +315,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [The fault test could accept a diverged coordinator](bugs/fault-test-accepts-diverged-coordinator.md)
 - [A fenced server definitely denied a right that had been granted](bugs/fenced-server-denies-granted-right.md)
 - [A file server whose name had a slash ended repair and `check` permanently](bugs/file-server-name-with-slash-stops-repair.md)
+- [A file server stayed failed after a temporary blank mount](bugs/file-server-stays-failed-after-blank-mount.md)
 - [The 100 ms test of a file server failure failed for one seed in six](bugs/file-server-test-measures-slow-coordinators.md)
 - [File servers returned from their mount points to old disks unchecked](bugs/file-servers-return-to-old-disks-unchecked.md)
 - [File servers mixed their disks with the mount points beneath them](bugs/file-servers-write-to-the-wrong-mount.md)
@@ -327,14 +334,18 @@ One entry per bug: its trigger, its cause and the fix.
 - [Without masters, the gateway's shards that had no call yet failed all reads](bugs/gateway-shard-fails-without-masters.md)
 - [Concurrent batches, or a backlog during an outage, killed or hung the gateway](bugs/gateway-write-backlog-exhausts-memory.md)
 - [After many retention changes, one get stops all region servers](bugs/get-after-retention-changes-stops-region-servers.md)
+- [With a nested rule, every alteration takes an undo snapshot](bugs/harmless-alter-takes-undo-snapshot.md)
 - [Latency from the master reveals expired cells](bugs/heartbeat-latency-reveals-expired-cells.md)
 - [A leading coordinator whose disk hangs stays ready, and a restart of another stops the quorum](bugs/hung-coordinator-stays-leader.md)
 - [Import and export failed without an active master](bugs/import-and-export-need-a-master.md)
+- [An import or a Spark write continues in a new table of the same name](bugs/import-continues-in-replaced-table.md)
 - [Import dropped one of two columns that name the same cell](bugs/import-drops-column-with-same-qualifier.md)
 - [An import into a millisecond table lost versions](bugs/import-merges-versions.md)
+- [`import` stores values under the wrong columns after a changed header](bugs/import-misassigns-columns-after-changed-header.md)
 - [Import misread a CSV header with a quoted line break](bugs/import-misreads-header-with-line-break.md)
 - [An import misreported skipped rows and unknown outcomes](bugs/import-reports-skipped-rows-as-imported.md)
 - [`import` stores a record with an unquoted delimiter in the wrong columns](bugs/import-shifts-fields-if-last-column-is-empty.md)
+- [`import` stops at a row whose values equal column names](bugs/import-stops-at-row-that-resembles-header.md)
 - [`import` stores a repeated header as a row](bugs/import-stores-repeated-header-as-row.md)
 - [A comma and a quote in a column's name made import trim every field](bugs/import-trims-values.md)
 - [`import` writes part of an exported CSV row](bugs/import-writes-part-of-exported-csv-row.md)
@@ -343,16 +354,20 @@ One entry per bug: its trigger, its cause and the fix.
 - [An increment overwrites a live counter with an explicit timestamp](bugs/increment-overwrites-hidden-counter.md)
 - [After a step back, an increment revives an expired counter](bugs/increment-revives-expired-counter.md)
 - [An incremental backup reused a corrupt file](bugs/incremental-backup-reuses-corrupt-file.md)
+- [Interleaved uploads exhaust the gateway's direct memory](bugs/interleaved-uploads-exhaust-gateway-direct-memory.md)
 - [After an interrupted flush, a bulk writer reports success for rows that failed](bugs/interrupted-flush-hides-failed-rows.md)
 - [A standby with an invalid block size was ready](bugs/invalid-block-size-passes-start.md)
 - [A joining file server ignores a witness whose own join has ended](bugs/join-ignores-completed-witness.md)
+- [A joining file server was listed as full](bugs/joining-file-server-is-listed-as-full.md)
 - [A put whose key started with `-h` exited with 0 and wrote nothing](bugs/key-is-taken-for-help-option.md)
 - [A lagging replica drops a family before it has the earlier writes](bugs/lagging-replica-drops-family-early.md)
+- [A lagging replica has no rule for a family that its source has dropped](bugs/lagging-replica-loses-rule-of-dropped-family.md)
 - [A large backup job blocks every later job](bugs/large-backup-job-blocks-restore.md)
 - [A flush commit over 64 MiB ended the term of every master](bugs/large-commit-ends-master-terms.md)
 - [Under a byte limit, one load file or page blocked the whole table](bugs/large-request-under-byte-limit-blocks-table.md)
 - [A legal large row cannot be read again, or updated](bugs/large-row-cannot-be-read-again.md)
 - [Large rows exhaust the heap of a region server with several shards](bugs/large-rows-on-many-shards.md)
+- [A large update or selection takes quadratic time to build](bugs/large-update-takes-quadratic-time-to-build.md)
 - [The last admitted large write takes the space for its own spill](bugs/large-write-takes-the-space-for-its-spill.md)
 - [A late checksum record lets a backup reuse a copy that is being deleted](bugs/late-checksum-record-revives-pruned-copy.md)
 - [A late write of the empty lock commits a backup without its files](bugs/late-empty-lock-write-commits-backup-without-files.md)
@@ -375,10 +390,13 @@ One entry per bug: its trigger, its cause and the fix.
 - [A master whose large packets reach no region server keeps its term](bugs/master-keeps-term-behind-mtu-black-hole.md)
 - [A master without region servers keeps its term beside an unregistered one](bugs/master-keeps-term-beside-unregistered-server.md)
 - [A master keeps its term although its only region server cannot write](bugs/master-keeps-term-with-only-a-stalled-server.md)
+- [A pause of the master during a suspend of other hosts extends lifetimes](bugs/master-pause-during-suspend-extends-lifetimes.md)
 - [A pause of the master extends lifetimes while another host is off](bugs/master-pause-extends-lifetimes-while-host-is-off.md)
 - [A working master resigned for a standby with the same partition](bugs/master-resigns-for-partitioned-standby.md)
 - [The restart of a partitioned standby made the working master resign](bugs/master-resigns-for-starting-standby.md)
+- [Masters of two releases rewrote the list of nodes every second](bugs/masters-of-two-releases-rewrite-node-list.md)
 - [Time that some clock has measured becomes a lifetime extension](bugs/measured-pause-extends-lifetimes.md)
+- [A merge expires an unread oldest change token](bugs/merge-expires-oldest-token.md)
 - [A merged region rejected every write](bugs/merged-region-rejects-all-writes.md)
 - [Without automatic compaction, the master stopped committing](bugs/metadata-region-is-never-compacted.md)
 - [Mounting the data and journal devices in two steps made intact disks count as lost](bugs/mounting-in-two-steps-loses-disks.md)
@@ -403,6 +421,8 @@ One entry per bug: its trigger, its cause and the fix.
 - [One absent ZooKeeper record deleted replicas, logs and files](bugs/one-absent-record-deletes-data.md)
 - [One host's boot clock moves all timestamps](bugs/one-boot-clock-moves-timestamps.md)
 - [Oversized regions of one row stop all splits by size on their shard](bugs/one-row-regions-starve-splits.md)
+- [One slow disk failed backups of healthy files](bugs/one-slow-disk-fails-backups.md)
+- [One wrong clock stops writes and reads](bugs/one-wrong-clock-stops-requests.md)
 - [An undeclared outage of four of eight servers fills the other disks](bugs/outage-of-four-servers-fills-the-other-disks.md)
 - [An outage of two file servers filled the other disks](bugs/outage-of-two-servers-fills-the-other-disks.md)
 - [A split stalls for over 2 s although every role has its quorum](bugs/overlapping-faults-prolong-failure-detection.md)
@@ -422,6 +442,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A reader's lock file with mode 0600 blocks `prune`](bugs/private-reader-lock-blocks-prune.md)
 - [A promoted replica lacks cells that moved through a family which it never had](bugs/promoted-replica-lacks-cells-of-skipped-family.md)
 - [A promotion during a repeated copy omits rows from before `complete_until`](bugs/promotion-during-repeated-copy-omits-rows.md)
+- [A promotion or restore during a wrong jump keeps its extension](bugs/promotion-keeps-extension-of-wrong-jump.md)
 - [A restore soon after a clock correction returns expired cells](bugs/prompt-restore-returns-expired-cells.md)
 - [After a downtime and a rule change, a time-range delete is rejected or erases hidden cells](bugs/provisional-rule-change-rejects-delete.md)
 - [Prune could not run in a full store](bugs/prune-cannot-run-in-full-store.md)
@@ -434,10 +455,12 @@ One entry per bug: its trigger, its cause and the fix.
 - [A resumed SQL query or a Spark read continues in a new table of the same name](bugs/query-continues-in-replaced-table.md)
 - [A query of a missing table succeeded](bugs/query-of-missing-table-succeeds.md)
 - [A queued backup job copied a later table of the same name](bugs/queued-backup-copies-later-table.md)
+- [Regions stayed in a rack without their files, if the other rack had two file servers](bugs/rack-of-two-file-servers-strands-regions.md)
 - [A range compaction keeps a deleted value](bugs/range-compaction-keeps-deleted-value.md)
 - [A range delete of one large row starts no compaction](bugs/range-delete-of-a-large-row-is-not-compacted.md)
 - [Range deletes starve a table's flush, so a snapshot hangs and an undo snapshot lacks rows](bugs/range-deletes-starve-flush.md)
 - [A load or range delete succeeds although it was divided between two tables](bugs/range-write-succeeds-across-two-tables.md)
+- [A rate-limited scan with a short timeout retries without a delay](bugs/rate-limited-read-ignores-retry-delay.md)
 - [A client with `read` falsifies the replication status at the source](bugs/reader-falsifies-replication-status.md)
 - [The lock file of another user's interrupted `verify` blocks `prune`](bugs/reader-lock-of-other-user-blocks-prune.md)
 - [With correct clocks, reads and increments just after a suspend use expired cells](bugs/reads-after-resume-return-expired-cells.md)
@@ -457,6 +480,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [The remedy for a refused snapshot could erase the only intact coordinator](bugs/remedy-erases-the-intact-coordinator.md)
 - [A removed authority's server connections kept every right](bugs/removed-authority-keeps-server-connections.md)
 - [Removing a line from the host list made intact disks count as lost](bugs/renamed-file-servers-lose-intact-disks.md)
+- [Repair overwrote both correct replicas after transient read errors](bugs/repair-overwrites-correct-replicas-after-read-errors.md)
 - [Repair replaced two correct replicas with copies of a wrong one](bugs/repair-spreads-a-differing-replica.md)
 - [When a corrected clock error recurs, an increment overwrites a live counter](bugs/repeated-clock-error-overwrites-counter.md)
 - [A repeated load applied twice, and undid later writes](bugs/repeated-load-applies-twice.md)
@@ -467,6 +491,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A replacement coordinator waited for a connection of its dead predecessor](bugs/replacement-waits-for-dead-connection.md)
 - [The replay of large log entries exhausted the heap at every restart](bugs/replay-of-large-entries.md)
 - [A replica keeps the extension of a jump that its source has undone](bugs/replica-keeps-extension-of-corrected-jump.md)
+- [A replica lacks a row while it copies again under a tighter rule](bugs/replica-lacks-row-beside-repeated-copy.md)
 - [`lag_ms` is too low during a catch-up](bugs/replica-lag-is-too-low.md)
 - [A replica misses a relaxation that was reverted](bugs/replica-misses-reverted-relaxation.md)
 - [On a slow link, a replica's copy never ends](bugs/replica-never-finishes-copy-on-slow-link.md)
@@ -477,6 +502,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A restart soon after a pause of the master dates puts ahead](bugs/restart-after-master-pause-sets-time-ahead.md)
 - [A plain restart expires the cells of a restored table](bugs/restart-expires-restored-cells.md)
 - [On nearly full disks, a region server's restart stopped the reads of all its tables](bugs/restart-on-full-disks-stops-reads.md)
+- [After a restart of the cluster, two servers replay each log](bugs/restart-replays-logs-twice.md)
 - [After a downtime, a restarted region server rejects increments of later counters](bugs/restarted-server-rejects-increments.md)
 - [A restore during a start returns expired cells](bugs/restore-before-time-confirmation.md)
 - [A restore failed as if without effect, although its table existed](bugs/restore-fails-although-table-exists.md)
@@ -487,11 +513,16 @@ One entry per bug: its trigger, its cause and the fix.
 - [A restore moves or overflows the timestamps of other tables](bugs/restore-moves-timestamps-of-other-tables.md)
 - [A restore reports a copy that is being replaced as missing](bugs/restore-reads-copy-that-is-being-replaced.md)
 - [The retries of a restore filled the file servers' disks](bugs/restore-retries-fill-file-servers.md)
+- [A restore under slow clocks drops a lifetime extension](bugs/restore-under-slow-clocks-drops-extension.md)
 - [A counter that was written during a clock jump is not erased](bugs/result-from-clock-jump-is-not-erased.md)
 - [A resumed job made an old snapshot the newest backup](bugs/resumed-backup-ranks-above-later-one.md)
+- [A resumed bulk import applies twice after a family was dropped](bugs/resumed-import-applies-twice-after-family-drop.md)
+- [A resumed bulk import applies twice once a record turns bad, or valid](bugs/resumed-import-applies-twice-after-record-turns-bad.md)
+- [A resumed import counts earlier rows as its own](bugs/resumed-import-counts-earlier-rows.md)
 - [A master that resumes sets the region servers' time back](bugs/resumed-master-sets-time-back.md)
 - [After many retention changes, one scan gets servers declared dead](bugs/retention-changes-make-a-scan-stall-servers.md)
 - [A retried `createSnapshot` recreated a snapshot that was dropped during the call](bugs/retried-snapshot-returns-after-drop.md)
+- [A token and a replica miss a return to a copy that was taken after a downgrade](bugs/return-to-copy-after-downgrade-is-missed.md)
 - [A revocation ignored a gateway after a return to a copy](bugs/return-to-copy-hides-a-gateway.md)
 - [An old coordinator that returns during its move stops the quorum](bugs/returning-coordinator-stops-its-move.md)
 - [A returning coordinator made a healthy replacement leave the quorum](bugs/returning-peer-supersedes-replacement.md)
@@ -524,9 +555,12 @@ One entry per bug: its trigger, its cause and the fix.
 - [Pauses of all processes got the loaded server fenced](bugs/shared-pauses-fence-loaded-server.md)
 - [One caller's short deadline stalled the other callers of a client](bugs/short-deadline-stalls-other-callers.md)
 - [The Kafka sink commits valid records that a replica has rejected](bugs/sink-commits-records-that-replica-rejects.md)
+- [The Kafka sink resends no failed row under steady traffic](bugs/sink-delays-resend-under-steady-traffic.md)
 - [The Kafka sink commits past a record whose dead letter has failed](bugs/sink-drops-record-when-dead-letter-fails.md)
 - [An outage exhausts the heap of the Kafka sink's worker](bugs/sink-exhausts-worker-heap-in-outage.md)
+- [The Kafka sink fails if a pause interrupts an assignment](bugs/sink-fails-after-interrupted-assignment.md)
 - [The Kafka sink rejects doubles that RapidJSON has printed](bugs/sink-rejects-doubles-with-inexact-last-digit.md)
+- [The Kafka sink rejects a real `-1`, and stores a changed one after a cast](bugs/sink-rejects-number-beside-unstored-one.md)
 - [The Kafka sink stores an unpaired surrogate as `?`](bugs/sink-replaces-unpaired-surrogate.md)
 - [The Kafka sink skips 500 records if it is resumed during a rebalance](bugs/sink-skips-records-after-resume-in-rebalance.md)
 - [The Kafka sink stalls after a resume with a full buffer](bugs/sink-stalls-after-resume-with-full-buffer.md)
@@ -536,8 +570,11 @@ One entry per bug: its trigger, its cause and the fix.
 - [A time service that slews the clocks erases cells early](bugs/slewed-clocks-erase-cells.md)
 - [A correction in many steps expires puts early](bugs/slewed-correction-drops-lifetime-extensions.md)
 - [Large values on a saturated link exhaust direct memory, and servers are declared dead in turn](bugs/slow-clients-exhaust-direct-memory.md)
+- [A file server's slow clock hides a pause of the region server](bugs/slow-clock-hides-pause.md)
 - [Slow uploads keep a dead server's regions offline](bugs/slow-uploads-block-log-replay.md)
+- [Small loads starve a large one under a byte limit](bugs/small-loads-starve-large-one.md)
 - [A small file-server.max-queued-size stopped flushes](bugs/small-queue-setting-stops-flushes.md)
+- [A snapshot or backup lacks a row if a family is dropped meanwhile](bugs/snapshot-loses-row-beside-table-alter.md)
 - [A restarted server confirms a flush that it never made, and a snapshot lacks its rows](bugs/snapshot-misses-rows-of-restarted-server.md)
 - [A retried `createSnapshot` recreated its snapshot after 512 other drops](bugs/snapshot-returns-after-many-drops.md)
 - [A coordinator never purged the snapshots that had filled its disk](bugs/snapshots-keep-coordinator-disk-full.md)
@@ -545,6 +582,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [Spark ignores the options of a statement](bugs/spark-ignores-options-of-statement.md)
 - [A running Spark job fails while its seed restarts](bugs/spark-job-fails-while-seed-restarts.md)
 - [Spark reads `72F` as 72.0](bugs/spark-reads-unfit-text-as-number.md)
+- [A Spark query failed if two string literals differed only in invalid UTF-8](bugs/spark-rejects-literals-with-invalid-utf8.md)
 - [A wrong clock on Spark's driver discards writes](bugs/spark-write-lost-with-wrong-driver-clock.md)
 - [On full disks, a split or move stopped the reads of its range](bugs/split-on-full-disks-stops-reads.md)
 - [A split within thousands of range deletes times out](bugs/split-within-range-deletes-times-out.md)
@@ -567,14 +605,17 @@ One entry per bug: its trigger, its cause and the fix.
 - [`node check-stop` allows the stop of the coordinator that connects the other two](bugs/stop-check-allows-stop-of-bridging-coordinator.md)
 - [`node check-stop` allows the stop of a master whose successor cannot serve](bugs/stop-check-allows-stop-of-master-without-successor.md)
 - [`node check-stop` allows the stop of the only coordinator that the masters reach](bugs/stop-check-allows-stop-of-only-reachable-coordinator.md)
+- [`node check-stop` forgot the reservation of a paused node](bugs/stop-check-forgets-reservation-of-paused-node.md)
 - [`node check-stop` ignored a firewall on the coordinators' ZooKeeper ports](bugs/stop-check-ignores-blocked-quorum-ports.md)
 - [`node check-stop` takes a firewall's refusal for an exit](bugs/stop-check-takes-firewall-refusal-for-exit.md)
 - [`node check-stop` allows a stop that ends all service](bugs/stop-check-trusts-missing-heartbeats.md)
 - [`node check-stop` allows the stop of the only master that reaches the file servers](bugs/stop-check-trusts-standby-without-file-servers.md)
+- [Repeated stop checks refuse a safe stop](bugs/stop-checks-fill-backlog-of-quorum-port.md)
 - [A cluster-wide duration such as `90M` is ignored after the upgrade](bugs/stored-duration-is-ignored-after-upgrade.md)
 - [A scan of stored keys ignored its filter, columns and time range](bugs/stored-keys-ignore-their-filter.md)
 - [A stream that was enabled under fast clocks refuses start times](bugs/stream-dated-by-fast-clocks-refuses-start-times.md)
 - [Tokens and replicas mix two histories after a cluster returns to a copy](bugs/stream-mixes-histories-after-return-to-copy.md)
+- [A suspend is counted again for a later correction, and cells expire early](bugs/suspend-is-counted-again-for-later-correction.md)
 - [After a suspend, a master restart or a backup returns expired cells](bugs/suspend-returns-expired-cells.md)
 - [A suspend without a majority becomes a lifetime extension](bugs/suspend-without-majority-extends-lifetimes.md)
 - [A table's administrator cannot drop its replication](bugs/table-admin-cannot-drop-replication.md)
@@ -586,11 +627,13 @@ One entry per bug: its trigger, its cause and the fix.
 - [The tarball lacked the upgrade steps](bugs/tarball-lacks-changelog.md)
 - [One client's rate-limited aggregates block those of all other clients](bugs/throttled-aggregates-block-other-clients.md)
 - [One throttled backup blocked all other jobs](bugs/throttled-backup-blocks-restore.md)
+- [The periodic commit of the time uses up the reserve after a restart](bugs/time-commit-uses-reserve-after-restart.md)
 - [A scan with a time range got every region server declared dead](bugs/time-range-scan-gets-server-declared-dead.md)
 - [With TLS, a client gives up on a paused seed after 2 s instead of `connectTimeout`](bugs/tls-client-ignores-connect-timeout.md)
 - [With TLS, an open console stays on an error page](bugs/tls-console-stays-on-error-page.md)
 - [A token misses a return to a copy after a rolling upgrade](bugs/token-misses-return-to-copy-after-rolling-upgrade.md)
 - [A metadata commit was logged in part, and a table lost its regions](bugs/torn-metadata-commit.md)
+- [The training run of the ahead-of-time cache sometimes replays no log](bugs/training-run-replays-no-log.md)
 - [Transient read errors made file servers discard intact replicas](bugs/transient-read-errors-destroy-replicas.md)
 - [A truncated 404 fails a backup job](bugs/truncated-error-fails-backup-job.md)
 - [`import` reads the year `99` as 2099](bugs/two-digit-year-lands-in-future.md)
@@ -599,6 +642,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [An undo snapshot was dropped early, even to free 10 KB](bugs/undo-snapshot-is-dropped-early.md)
 - [An undo snapshot is dropped while a file server restarts](bugs/undo-snapshot-is-evicted-while-a-file-server-restarts.md)
 - [Undo snapshots filled the quota, and backups, restores and snapshots were rejected](bugs/undo-snapshots-block-backups.md)
+- [An undrop beside a drop restores an earlier table of that name](bugs/undrop-beside-drop-restores-earlier-table.md)
 - [A drop goes ahead while regions are unavailable, and undrop loses their writes](bugs/undrop-loses-writes-of-unavailable-regions.md)
 - [After a purge, `table undrop` restores an older table](bugs/undrop-restores-an-older-table.md)
 - [On low disks, the metadata region's full memtable stopped every commit](bugs/unflushed-metadata-stops-purge.md)
@@ -607,12 +651,15 @@ One entry per bug: its trigger, its cause and the fix.
 - [After a corrected clock jump, failovers give unknown outcomes](bugs/unknown-outcomes-after-corrected-clock-jump.md)
 - [An unreachable source stalls the target's other replicas](bugs/unreachable-source-stalls-other-replicas.md)
 - [One client's unread streams make other clients' scans fail](bugs/unread-streams-block-other-scans.md)
+- [An unreadable log kept the regions of other logs offline](bugs/unreadable-log-keeps-other-regions-offline.md)
 - [The steps for reverting an upgrade omitted the journal directories](bugs/upgrade-copy-omits-journals.md)
 - [After an upgrade from 0.1.0, expired cells count toward the row size limit](bugs/upgrade-counts-expired-cells-in-row-size.md)
 - [The upgrade replaces the snapshot of a running backup](bugs/upgrade-replaces-snapshot-of-running-backup.md)
 - [After an upgrade from 0.2.0, a current client is rejected as old](bugs/upgraded-client-is-rejected-as-old.md)
 - [A replica that is upgraded after its source can miss the source's return to a copy](bugs/upgraded-replica-misses-return-to-copy.md)
 - [A version delete brings back an expired version](bugs/version-delete-reveals-expired-version.md)
+- [A vote that lacks the file servers' clocks dismisses their evidence of a pause](bugs/vote-without-file-servers-dismisses-pause.md)
+- [A waiting change stream sends no heartbeat through the gateway](bugs/waiting-change-stream-sends-no-heartbeat.md)
 - [While every log waited for disk space, a dead server's regions got no owner](bugs/waiting-logs-prevent-takeover.md)
 - [On full disks, one waiting write stops all reads of large rows](bugs/waiting-write-stops-reads-of-large-rows.md)
 - [One batch of small mutations exhausts the heap of every region server](bugs/write-batch-exhausts-heap.md)

@@ -27,4 +27,4 @@ A tester's random checker lost one put and read one expired cell in such a pause
 A jump still counts while only one other replica contradicts it and no master can decide, because the server observes the same after a pause together with that replica. That takes a clock that jumps or is ahead at its first reading, a file server that is down or wrong too, and no vote with a majority.
 A monotonic clock in the barrier's response could tell most such steps from a pause. That was not tried.
 
-Tests: `PausedHostTest#stepsOfOneClockStopNoRequestWithoutMaster`, `#fastClockStopsNoRequestWhileHalfOfRespondingHostsHaveIt`, `#putWithTimestampAwaitsNoVoteAfterPause`, and `ClockReplicaTest`.
+Tests: `PausedHostTest#stepsOfOneClockStopNoRequestWithoutMaster`, `#fastClockStopsNoRequestWhileHalfOfRespondingHostsHaveIt`, `#putWithTimestampAwaitsNoVoteAfterPause`, and `ClockReplicaTest`. `PausedHostTest#stepOfOneClockStopsNoPutWithoutMasterWhileFileServerIsDown` is the expected failure.

@@ -8,9 +8,38 @@ Each bug that they found has an entry in [bugs/](../README.md#bugs). The fixes o
 `scripts/test-rolling-upgrade` ran from 0.4.0 to `c3bc53c3` at 1,000 rows/s for 14 minutes. It upgraded, downgraded, upgraded again, and finalized while it killed the master.
 No operation failed, the write p99 was 29.5 ms, and the audit of 877,653 rows found no violation. An earlier run of 7 minutes on an overloaded machine had ended with an error, because its load finished before the second upgrade.
 
+A tester also upgraded, downgraded and upgraded `c3bc53c3` under a light load from the client of 0.4.0, with a replica in a cluster of 0.4.0, a stored change token, and backups. 31,851 operations, five audits and ten restores showed no violation.
+That build opened the directories of `4490e16`, `ba72e4c3` and `7cceb033`, and the backups and snapshots of the last two, with equal exports.
+
+## Earlier testers' scripts
+
+The 216 scripts of earlier bugs ran at `c3bc53c3` on shared CPUs, in their default forms. Those whose ports were in use, or that timed out under a load average near 290, ran again.
+
+| scripts | result |
+| --- | --- |
+| 210 | The promise held. One of them had failed at that load, with two fenced servers. Another had no ready master after 90 s, and its logs were not kept. That did not recur in 13 starts |
+| 1 | [Interleaved uploads exhausted the gateway's direct memory](../bugs/interleaved-uploads-exhaust-gateway-direct-memory.md), which is now fixed |
+| 1 | With `backup.reread-period=100000`, a backup reuses a file that another cluster's read-only `verify` has found corrupt. `prune` refuses to delete the intact backup |
+| 1 | It reports the documented refusal of an increment after a night's stop |
+| 2 | No verdict, because the set-up now meets a deliberate refusal: of an increment, and of `prune` during a restore |
+| 1 | Not run, because it needs a build of 0.1.0 |
+
+## Mutants
+
+All 294 mutants ran at `c3bc53c3`, and four were not caught. One no longer compiled, one no longer removed its rule, and a second check covered the rule of another. The fourth's test was skipped, because the runner's copy lacked SeaweedFS. All four are caught after their repair.
+
+## Long fault tests
+
+`fault-test --duration 9m` ran at `ce1a5409` on 3 overloaded CPUs. Both runs missed only the [bound of 2 s](../bugs/stalls-in-long-fault-tests.md).
+
+| seed | split p99, ms | merge p99, ms | longest settling, s |
+| --- | --- | --- | --- |
+| 5102 | 3,203 | 3,464 | 16.6 |
+| 8144 | 2,432 | 2,421 | 27.5 |
+
 ## Not measured
 
-- Whether the main job's files per region level off. [Short runs](cost-of-fixes-after-0.4.md) give its cost.
+- The main job at full size. [Short runs](cost-of-fixes-after-0.4.md) give its cost.
 - The cost of the full reread in each backup, and of the replica's new page window.
 
 ## Untried leads
@@ -19,6 +48,11 @@ These come from reading the code. None was reproduced.
 
 ### Backups, replication and loads
 
+- A snapshot takes the master's schema without waiting for its propagation, so a server with a delayed map could still [lose a row beside an alteration](../bugs/snapshot-loses-row-beside-table-alter.md).
+- A load's retry reports a repetition as a success before it checks for a pending drop, so after a delayed commit the undo snapshot could lack it.
+- `import --bulk` prunes a row above 32 MiB by the version limits from its start. If 0.4.0 has forgotten a load only in the region of its lowest key, a resumption applies it again in all regions.
+- A replica behind over 256 drops of changed families keeps all cells of the oldest ones. A replica behind one of 0.4.0 may have no `complete_until`, and then no backups, until that one is upgraded.
+- An unfinished `prune` in a copy of a cluster runs again after each return to that copy.
 - A restore's clone and `createReplica` send no drop count.
 - A resumed import [can count earlier rows as its own](../bugs/resumed-import-counts-earlier-rows.md) after a merge, in its report.
 - Range deletes locked their keys for 2 to 3 s without an outage, and twice for over a minute in a restart on overloaded CPUs. That was seen, but not traced.
@@ -32,7 +66,10 @@ These come from reading the code. None was reproduced.
 - A wrong replica on a file server of 0.4.0 cannot be verified, so each conversion builds and deletes all shards.
 - Small replay spills use a disk's last free bytes before its reserve file. In a third run, a disk that a coordinator shared fell from 12 MiB to 112 KiB for about a second, and then kept over 4 MiB. No coordinator failed in 150 s, but one that writes in that second could.
 - Once, a paused region server refused connections afterwards, with `master.failure-timeout=300s`. Its log was not kept.
-- The probe of the coordinators' ports has not run with TLS, or beside processes of 0.4.0.
+- The scrubber does not compare shards with their block checksums. A backup fails if each replica of one file is wrong in another block, although reads succeed.
+- A master of 0.4.0 that takes over during a region's reassignment rejects that commit, and the owner then aborts its log.
+- A region that opens beside one with an unreadable log cannot split or move until that one has opened.
+- A deleted journal file blocks a file server's start on purpose, but with a confusing message.
 - A cut-off master resigns to a standby of 0.4.0 that may be cut off too, and which then fences all servers, as a master of 0.4.0 does. That standby reports nothing about its links, and keeping the term would strand a cluster whose standby is connected.
 
 ### Clients and the gateway

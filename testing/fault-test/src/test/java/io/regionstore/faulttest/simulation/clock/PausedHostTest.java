@@ -193,6 +193,24 @@ class PausedHostTest extends ClockScenario {
     }
   }
 
+  @Test
+  @Tag("expected-failure")
+  void stepOfOneClockStopsNoPutWithoutMasterWhileFileServerIsDown() {
+    setRetention(SHORT_AGE_LIMIT);
+    script.put("row", "value");
+    List<Node> fileServers = script.cluster.getNodes(Role.FILE_SERVER);
+    fileServers.stream().skip(2).forEach(node -> node.getProcess().kill());
+    script.simulation.runFor(Duration.ofSeconds(5));
+    assertRequestsAreServed();
+    killMasters();
+
+    fileServers.getFirst().setClockOffset(Duration.ofHours(2));
+    var put = script.table.put("row", FAMILY, "q", "later");
+    script.simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(put).isNotCompleted();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void fastClockStopsNoRequestWhileHalfOfRespondingHostsHaveIt(boolean hasFailover) {
