@@ -168,6 +168,7 @@ Benchmark runs, soaks and independent checks.
 | [manual-check](measurements/manual-check.md) | A check of the manual by a new reader |
 | [merge-and-snapshot-check](measurements/merge-and-snapshot-check.md) | An independent check of merges, snapshots and range deletes, and why long fault tests can miss the p99 of 2 s |
 | [performance-0.1](measurements/performance-0.1.md) | The runs of the main job that led to the redesign of the write path |
+| [plateau-of-resources](measurements/plateau-of-resources.md) | Whether files per region and the master's heap level off |
 | [recheck-of-rights-and-limits](measurements/recheck-of-rights-and-limits.md) | A second test of rights, and a test of rate limits |
 | [scaling-0.1](measurements/scaling-0.1.md) | Version 0.1 on 600 servers, and its moves, stampedes, reference debt, 10 GiB split and 400,000 regions |
 | [scaling-c161bf2](measurements/scaling-c161bf2.md) | The full size at commit `c161bf2` |
@@ -214,6 +215,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A server dies of SIGILL with the ahead-of-time cache of another CPU](bugs/cache-of-other-cpu-crashes-server.md)
 - [The recording of the ahead-of-time cache failed on busy CPUs](bugs/cache-training-fails-on-busy-cpus.md)
 - [A rebuilt file counted as under-replicated while a cached record listed its shard as pending](bugs/cached-pending-shard-counts-as-under-replicated.md)
+- [Backups of a chained replica go wrong beside processes of 0.4.0](bugs/chained-replica-backups-beside-release-0.4.md)
 - [The last replica of a chain diverges after a change of a version limit](bugs/chained-replica-diverges-after-rule-change.md)
 - [The last replica of a chain reports missing writes as complete](bugs/chained-replica-ignores-first-hop.md)
 - [With a change stream, the metadata grew with the square of the splits](bugs/change-files-grow-with-square-of-splits.md)
@@ -669,4 +671,5 @@ One entry per bug: its trigger, its cause and the fix.
 - [Writes reached another file server at the same address, which deleted them](bugs/writes-reach-another-file-server.md)
 - [A cluster wrote to removed file servers that had joined another cluster](bugs/writes-reach-file-server-of-another-cluster.md)
 - [Writes resumed a second after full disks had space again](bugs/writes-resume-late-after-full-disks.md)
+- [A wrong clock beside a paused machine backdates puts](bugs/wrong-clock-beside-pause-backdates-puts.md)
 - [A wrongly measured suspend counts as proof](bugs/wrong-suspend-duration-erases-rows.md)

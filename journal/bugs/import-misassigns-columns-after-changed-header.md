@@ -22,3 +22,10 @@ A real row that meets the test stops the import too. The time was not measured.
 ## Tests
 
 `ImporterTest#stopsAtHeaderWithOtherColumns` and `#acceptsValuesThatEqualColumnNames`. `#stopsAtHeaderThatSharesOneNameAmongRecordsWithoutDigits` is an expected failure.
+
+## Finds of the next tester
+
+An independent model tester showed both on real processes. No fix has been tried.
+
+- A later header with digits in its names, such as `van,2026,2027` or `van,co2,pm10`, is still read as a row. `ImporterTest#stopsAtHeaderWhoseNamesHaveDigits` is the expected failure.
+- Under an unnamed key column, the record `,NA,NA` stops the import as a header. Release 0.4.0 reported one bad row. `ImporterTest#skipsTextRecordWithBlankUnnamedKey` is the expected failure.

@@ -28,3 +28,5 @@ A jump still counts while only one other replica contradicts it and no master ca
 A monotonic clock in the barrier's response could tell most such steps from a pause. That was not tried.
 
 Tests: `PausedHostTest#stepsOfOneClockStopNoRequestWithoutMaster`, `#fastClockStopsNoRequestWhileHalfOfRespondingHostsHaveIt`, `#putWithTimestampAwaitsNoVoteAfterPause`, and `ClockReplicaTest`. `PausedHostTest#stepOfOneClockStopsNoPutWithoutMasterWhileFileServerIsDown` is the expected failure.
+
+The next tester showed that remainder on real processes, also while the master ran: three hosts, one down, and another's clock stepped, slewed by 8%, or ahead at a restart of the region server. It is a regression, because the code before the barrier's clocks served with gaps of 0.1 s. The slew stopped writes for 10 s of every 12. The master could tell these from a pause by that host's boot clock, which was not tried.

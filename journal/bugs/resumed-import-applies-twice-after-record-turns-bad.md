@@ -36,3 +36,11 @@ Each range has 9 more bytes. The hash of each character and a second probe were 
 On real processes, all four forms of the tester's script now end in a rejection, and keep the later writes.
 
 `TransferCommandsTest#bulkImportRejectsRepetitionThatAcceptsOtherRecords` and the three tests after it, `BulkLoadTest#rejectsRepetitionWithAnotherRowChecksum` and `InputFingerprintTest`, with the mutants `import-load-id` and `load-row-checksum`.
+
+## Finds of the next tester
+
+An independent model tester showed each twice on real processes. No fix has been tried.
+
+- **A regression that loses data.** Under an id of one's own, the same rows apply twice if the text has changed: a bad line was deleted, or a title or a skipped column differs. Release 0.4.0 skipped them. Another `--encoding` does the same, as in 0.4.0, because the decoded text is hashed. The probe could also return the id of a range with the same id text and row checksum. `TransferCommandsTest#bulkImportSkipsSameRowsAfterSkippedColumnChanges` is the expected failure.
+- The hash ignores the order of a line's fields, so a new file whose values only changed columns gets the earlier load's id. `#bulkImportLoadsValuesThatChangedColumnsUnderReusedId` is the expected failure.
+- A new id of one's own is also rejected if the input's lowest key is a split key inside a load of 0.4.0, which the region cannot tell from that load's start. It has no test.

@@ -1,7 +1,7 @@
 # Independent checks of the fixes after 0.4.0
 
 Models that wrote none of the fixes checked them on real processes, each for 30 to 60 minutes. All shared one overloaded machine, so their durations mean little.
-Each bug that they found has an entry in [bugs/](../README.md#bugs). The fixes of the latest testers' finds had no further tester.
+Each bug that they found has an entry in [bugs/](../README.md#bugs). The finds of the latest testers are open.
 
 ## Rolling upgrade
 

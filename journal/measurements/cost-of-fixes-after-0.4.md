@@ -34,3 +34,19 @@ Commit `460ec083` also runs background threads at the nice value 5. The series w
 | Split stall p99, ms | 72; 33; 43 | 40; 51; 39 | 0.92 |
 
 Each median lies within the range of 0.4.0. All runs held both p99 limits, with no failed operation or violation. Runs of a minute do not show whether compactions keep up.
+
+## With the clock barrier
+
+In commit `dcaa2f50`, each write first waits for the clocks of its log's file servers. The series was the same with `DURATION=1m`, and no run had over 0.4 s of stolen CPU time.
+
+| three runs each | 0.4.0 | new | ratio of the medians |
+| --- | --- | --- | --- |
+| Server CPU time, µs a row | 17.0; 17.3; 17.7 | 17.0; 17.9; 17.4 | 1.00 |
+| Generator and client CPU time, µs a row | 9.1; 9.4; 9.4 | 9.5; 9.8; 9.3 | 1.01 |
+| Write p50, ms | 15.5; 15.7; 16.2 | 17.2; 18.0; 17.5 | 1.12 |
+| Write p99, ms | 44; 48; 38 | 44; 84; 101 | 1.9 |
+| Read p50, ms | 11.0; 11.3; 11.3 | 6.9; 7.2; 7.0 | 0.62 |
+| Read p99, ms | 31; 36; 27 | 21; 33; 26 | 0.85 |
+| Split stall p99, ms | 62; 45; 39 | 57; 58; 54 | 1.27 |
+
+**Two of the three new runs missed the write p99 of 50 ms at 280,000 rows/s.** The barrier is the likely cause, but it was not measured alone. No operation failed, and no audit found a violation. The highest rate that now holds 50 ms is unknown.

@@ -183,6 +183,32 @@ class TransferCommandsTest {
   }
 
   @Test
+  @Tag("expected-failure")
+  void bulkImportSkipsSameRowsAfterSkippedColumnChanges() throws IOException {
+    cluster.execute("table create edited --family f").expectSuccess();
+    String command =
+        "import edited %s --key-columns van --skip-columns note --bulk --load-id first";
+    cluster.execute(command.formatted(writeFile("van,q,note\na,1,x\n"))).expectSuccess();
+    cluster.execute("delete edited a").expectSuccess();
+
+    cluster.execute(command.formatted(writeFile("van,q,note\na,1,y\n"))).expectSuccess();
+
+    assertThat(cluster.queryField("scan edited", "key")).containsExactly("a");
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void bulkImportLoadsValuesThatChangedColumnsUnderReusedId() throws IOException {
+    cluster.execute("table create reused --family f").expectSuccess();
+    String command = "import reused %s --key-columns van --bulk --load-id nightly";
+    cluster.execute(command.formatted(writeFile("van,p,q\na,1,2\n"))).expectSuccess();
+
+    cluster.execute(command.formatted(writeFile("van,p,q\na,2,1\n")));
+
+    assertThat(cluster.execute("export reused").expectSuccess().lines()).hasSize(3);
+  }
+
+  @Test
   void bulkImportResumesLoadOfEarlierRelease() throws IOException {
     resumeLoadOfEarlierRelease("upgraded", "van,q\nz,1\na,1\n", "--add-family g").expectSuccess();
 

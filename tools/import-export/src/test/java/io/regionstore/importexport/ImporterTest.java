@@ -181,6 +181,21 @@ class ImporterTest {
   }
 
   @Test
+  @Tag("expected-failure")
+  void stopsAtHeaderWhoseNamesHaveDigits() throws IOException {
+    readColumns("van,speed\nv1,80\nvan,2027\nv2,410\n", "van");
+
+    assertThat(rows).containsExactly("v1 speed=80", "van speed=2027", "v2 speed=410");
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void skipsTextRecordWithBlankUnnamedKey() {
+    assertThatThrownBy(() -> readColumns(",speed,fuel\n1,80,40\n,NA,NA\n2,70,30\n", "column-1"))
+        .hasMessageContaining("header");
+  }
+
+  @Test
   void stopsAtHeaderWithAnotherColumnOrder() {
     assertThatThrownBy(() -> readColumns("van,speed,fuel\nv1,1,2\nvan,fuel,speed\nv2,3,4\n", "van"))
         .hasMessageContaining("line 3 is a header with the columns in another order");

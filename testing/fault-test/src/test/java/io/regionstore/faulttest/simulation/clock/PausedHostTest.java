@@ -267,6 +267,42 @@ class PausedHostTest extends ClockScenario {
   }
 
   @Test
+  @Tag("expected-failure")
+  void putExpiresEarlyIfFastClocksAreCorrectedDuringPause() {
+    setRetention(SHORT_AGE_LIMIT);
+    List<Node> fileServers = script.cluster.getNodes(Role.FILE_SERVER);
+    fileServers.stream().skip(1).forEach(node -> node.setClockOffset(Duration.ofHours(1)));
+    script.put("other", "value");
+    script.simulation.runFor(Duration.ofSeconds(5));
+    script.put("other", "value");
+    killMasters();
+    var pausedNodes = new ArrayList<>(script.cluster.getNodes(Role.REGION_SERVER));
+    pausedNodes.add(fileServers.getFirst());
+    pauseMachines(pausedNodes);
+    fileServers.stream().skip(1).forEach(node -> node.setClockOffset(Duration.ZERO));
+
+    script.put("row", "value");
+    startCluster(Duration.ZERO);
+
+    assertThat(script.get("row")).isEmpty();
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void putExpiresEarlyAfterPauseOfMasterBesideSlowClock() {
+    List<Node> fileServers = script.cluster.getNodes(Role.FILE_SERVER);
+    fileServers.stream().skip(2).forEach(node -> node.setClockOffset(Duration.ofHours(-1)));
+    startPause(Pause.WITH_MASTERS_AND_FILE_SERVER);
+    script.put("other", "value");
+    script.simulation.runFor(Duration.ofSeconds(8));
+
+    script.put("row", "value");
+    stepClocks(Duration.ZERO);
+
+    assertThat(script.get("row")).isEmpty();
+  }
+
+  @Test
   void voteWithoutFileServersDismissesNoPause() {
     startPause(Pause.WITH_MASTERS);
     NetworkRule rule = dropClockPolls();
