@@ -39,8 +39,9 @@ On real processes, all four forms of the tester's script now end in a rejection,
 
 ## Finds of the next tester
 
-An independent model tester showed each twice on real processes. No fix has been tried.
+An independent model tester showed each twice on real processes. Only the first has a fix.
 
-- **A regression that loses data.** Under an id of one's own, the same rows apply twice if the text has changed: a bad line was deleted, or a title or a skipped column differs. Release 0.4.0 skipped them. Another `--encoding` does the same, as in 0.4.0, because the decoded text is hashed. The probe could also return the id of a range with the same id text and row checksum. `TransferCommandsTest#bulkImportSkipsSameRowsAfterSkippedColumnChanges` is the expected failure.
+- **A regression that lost data.** Under an id of one's own, the same rows applied twice if the text had changed: a bad line was deleted, or a title or a skipped column differs. Release 0.4.0 skipped them. The row checksum now includes the user's id, and a region rejects a load whose checksum it has under another stored id. That is still less than the skip of 0.4.0, and lasts only while the region keeps that load's ranges. `TransferCommandsTest#bulkImportRejectsSameRowsInAnotherText` showed the second application before the fix. No further tester has tried it.
+- Another `--encoding` changes both the text and the rows, so the load applies twice, as in 0.4.0. `#bulkImportRejectsRepetitionWithAnotherEncoding` is the expected failure.
 - The hash ignores the order of a line's fields, so a new file whose values only changed columns gets the earlier load's id. `#bulkImportLoadsValuesThatChangedColumnsUnderReusedId` is the expected failure.
 - A new id of one's own is also rejected if the input's lowest key is a split key inside a load of 0.4.0, which the region cannot tell from that load's start. It has no test.

@@ -1,7 +1,7 @@
 # Independent checks of the fixes after 0.4.0
 
 Models that wrote none of the fixes checked them on real processes, each for 30 to 60 minutes. All shared one overloaded machine, so their durations mean little.
-Each bug that they found has an entry in [bugs/](../README.md#bugs). The finds of the latest testers are open.
+Each bug that they found has an entry in [bugs/](../README.md#bugs). Most finds of the latest testers are open.
 
 ## Rolling upgrade
 
@@ -59,7 +59,7 @@ These come from reading the code. None was reproduced.
 
 ### Clocks
 
-- Once, `clock status` found no active master for 30 s after a pause, and once a master refused connections after one. Neither log was kept.
+- Once, `clock status` found no active master for 30 s after a pause, and once a master refused connections after one. Neither log was kept. A later tester twice found a process unreachable after an emulated pause, and did not rule out the harness.
 
 ### Masters and the file service
 

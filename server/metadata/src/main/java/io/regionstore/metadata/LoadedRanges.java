@@ -62,6 +62,14 @@ public final class LoadedRanges {
             .anyMatch(loaded -> loaded.getRowChecksum() != rowChecksum);
   }
 
+  /** Returns whether a load with another id than {@code loadId} has {@code rowChecksum}. */
+  public static boolean hasRowsOfOtherLoad(RegionRecord record, long loadId, long rowChecksum) {
+    return rowChecksum != 0
+        && record.getLoadedRangesList().stream()
+            .anyMatch(
+                loaded -> loaded.getLoadId() != loadId && loaded.getRowChecksum() == rowChecksum);
+  }
+
   /** Returns the start keys of the ranges with {@code key} that release 0.4.0 may have loaded. */
   public static List<ByteString> listLegacyStartKeys(RegionRecord record, ByteString key) {
     return record.getLoadedRangesList().stream()

@@ -183,17 +183,34 @@ class TransferCommandsTest {
   }
 
   @Test
-  @Tag("expected-failure")
-  void bulkImportSkipsSameRowsAfterSkippedColumnChanges() throws IOException {
+  void bulkImportRejectsSameRowsInAnotherText() throws IOException {
     cluster.execute("table create edited --family f").expectSuccess();
     String command =
         "import edited %s --key-columns van --skip-columns note --bulk --load-id first";
     cluster.execute(command.formatted(writeFile("van,q,note\na,1,x\n"))).expectSuccess();
     cluster.execute("delete edited a").expectSuccess();
 
-    cluster.execute(command.formatted(writeFile("van,q,note\na,1,y\n"))).expectSuccess();
+    String repetition = command.formatted(writeFile("van,q,note\na,1,y\n"));
 
+    assertThat(cluster.execute(repetition).toString()).contains("the same rows in another text");
+    assertThat(cluster.queryField("scan edited", "key")).isEmpty();
+    cluster.execute(repetition.replace("first", "second")).expectSuccess();
     assertThat(cluster.queryField("scan edited", "key")).containsExactly("a");
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void bulkImportRejectsRepetitionWithAnotherEncoding() throws IOException {
+    cluster.execute("table create recoded --family f").expectSuccess();
+    String command =
+        "import recoded %s --key-columns van --bulk --load-id first"
+            .formatted(writeFile("van,q\na,1\nb,é\n"));
+    cluster.execute(command).expectSuccess();
+    cluster.execute("delete recoded a").expectSuccess();
+
+    cluster.execute(command + " --encoding windows-1252").expectSuccess();
+
+    assertThat(cluster.queryField("scan recoded", "key")).containsExactly("a", "b");
   }
 
   @Test

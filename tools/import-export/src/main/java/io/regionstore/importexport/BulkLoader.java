@@ -250,6 +250,8 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
             ? Instant.now().truncatedTo(ChronoUnit.MILLIS) + "/" + UUID.randomUUID() + inputSuffix
             : bulkOptions.loadId();
     long storedLoadId = selectLoadId(loadId, inputSuffix);
+    // Another --load-id may load the same rows again.
+    rowChecksum += hashIdentity(loadId);
     reportNote(
         "to resume this load after an interruption, repeat the command with --load-id " + loadId);
     var builder =

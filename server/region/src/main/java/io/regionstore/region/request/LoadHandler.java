@@ -167,6 +167,13 @@ public final class LoadHandler {
           "an earlier attempt with this --load-id had other rows, as after a change of the options or of which records are bad, so it cannot be resumed."
               + " To add all rows, which undoes later writes to them, omit --load-id");
     }
+    if (LoadedRanges.hasRowsOfOtherLoad(
+        region.getRecord(), file.getLoadId(), request.getRowChecksum())) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          "an earlier attempt with this --load-id had the same rows in another text, as with another title or bad line. Resume it with that input."
+              + " To add all rows, which undoes later writes to them, omit --load-id");
+    }
     KeyRange range = file.getRange().intersect(region.getRange());
     LoadedRange loaded =
         LoadedRanges.findFirstOverlap(region.getRecord(), file.getLoadId(), range).orElse(null);
