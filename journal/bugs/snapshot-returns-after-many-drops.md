@@ -16,4 +16,4 @@
 
 **Test.** `CallOutcomeTest#retriedSnapshotCreationFailsAfterMoreDropsThanMasterRetains`, `#retriedTableCreationFailsAfterMoreDropsThanMasterRetains` and `#retriedCloneFailsAfterMoreDropsThanMasterRetains`.
 
-**A wrong test.** The added request changed the simulation's random choices, and `MultiScanTest#stopsAllScansWhenOneFails` saw two requests instead of one. A trace showed that the failing scan's lookup had chosen the delayed connection, so the first page arrived before the failure. The test now asserts that no request follows the failure.
+**A wrong test.** The added request changed the simulation's random choices, and `MultiScanTest#stopsAllScansWhenOneFails` saw two requests instead of one. A trace showed that the failing scan's lookup had chosen the delayed connection, so the first page arrived before the failure. The test now asserts that no request follows the failure, for eight clients, and again demands exactly one request wherever the lookup took another connection. It passed with 30 seeds, and fails without the two checks that stop the other scans.

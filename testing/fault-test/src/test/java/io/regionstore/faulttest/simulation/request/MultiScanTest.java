@@ -24,6 +24,7 @@ import io.regionstore.protocol.ScanResponse;
 import io.regionstore.runtime.Futures;
 import io.regionstore.simulation.NetworkRule;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -101,20 +102,38 @@ class MultiScanTest {
   @Test
   void stopsAllScansWhenOneFails() {
     writeRows(1_000, 1);
-    NetworkRule requests = delayRequests(Duration.ofMillis(100));
     List<Scan> scans =
         List.of(
             Scan.ALL.withPageSize(1),
             Scan.ALL.withSelection(Selection.NEWEST.withFamily("absent")));
+    var maxRequestCounts = new ArrayList<Integer>();
 
-    assertThatThrownBy(() -> script.await(script.table.scanAll(scans)))
-        .isInstanceOf(InvalidRequestException.class)
-        .hasMessageContaining("absent");
-    // The lookup of the absent family can wait behind the first request, on the same connection.
-    int requestCount = requests.getMatchCount();
-    assertThat(requestCount).isBetween(1, 2);
-    script.simulation.runFor(Duration.ofSeconds(2));
-    assertThat(requests.getMatchCount()).isEqualTo(requestCount);
+    for (int clientIndex = 0; clientIndex < 8; clientIndex++) {
+      AsyncTable table = script.openTableWithLocationOf("0");
+      NetworkRule requests = delayRequests(Duration.ofMillis(100));
+      NetworkRule ownerLookups =
+          script
+              .simulation
+              .getNetwork()
+              .delayMessages(
+                  NetworkRule.matchRequests(DataMethods.LOCATE)
+                      .and(message -> message.destination().equals(owner.getAddress())),
+                  Duration.ZERO);
+
+      assertThatThrownBy(() -> script.await(table.scanAll(scans)))
+          .isInstanceOf(InvalidRequestException.class)
+          .hasMessageContaining("absent");
+      int requestCount = requests.getMatchCount();
+      script.simulation.runFor(Duration.ofSeconds(2));
+      // A lookup of the absent family at the owner can wait behind the delayed request, on the same
+      // connection. Only then can the first page precede the failure.
+      int maxRequestCount = ownerLookups.getMatchCount() == 0 ? 1 : 2;
+      assertThat(requests.getMatchCount()).isEqualTo(requestCount).isBetween(1, maxRequestCount);
+      maxRequestCounts.add(maxRequestCount);
+      requests.remove();
+      ownerLookups.remove();
+    }
+    assertThat(maxRequestCounts).contains(1);
   }
 
   @Test
