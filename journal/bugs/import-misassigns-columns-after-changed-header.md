@@ -8,24 +8,24 @@ The check for a second header required exactly the first one's names and field c
 
 ## Fix
 
-A record stops the import if it has the names of all key columns and at least two of the header's names, and either the key names keep their indexes or most of its fields are names.
-The key names alone were rejected as the test, because a column `kind` can hold `van`. That rule [stopped valid files](import-stops-at-row-that-resembles-header.md), and missed a header that shares only one name. Such a header is now recognized if it has text where every earlier record has a digit.
+A record with the key columns' names in those columns is a header, unless its values show that it is a row. That takes a number that is no year or date, as in `word,57`, only missing values, or a capital letter that the column has and no name has, as in `word,Wort`. Text in a column of numbers overrides these.
+With the names in other columns, or a blank key under an unnamed column, the record must show that it is a header: by further names, or by text where the first 1,000 records have numbers. `NA`, `null` and their like count as missing.
+
+## Failed attempts
+
+1. Two shared names. That [stopped valid files](import-stops-at-row-that-resembles-header.md), and missed a header that shares only one.
+2. Text where every earlier record has a digit. An independent model tester passed it with `van,2026,2027` and `van,co2,pm10`, and stopped an import with `,NA,NA` under an unnamed key column.
+
+Stopping at every key that equals its column's name was rejected, because it would stop each word count with the header `word,count`.
 
 ## What remains
 
-Without such a column, `name,shift` after `Kim,north` cannot be told from a row, such as `word,Wort` in a dictionary. It is read as one.
+`van,10` after `red,80` cannot be told from `word,57`, nor `shift,van` from a row whose kind is `van`, nor `name,Shift` after `kim,North` from `word,Wort`. They are read as rows. `ImporterTest#stopsAtHeaderWhoseNamesResembleValues` is the expected failure.
 
 ## Cost
 
-A real row that meets the test stops the import too. The time was not measured.
+An ambiguous row, such as `word,mot` under `word,translation`, stops the import, and needs `--single-header`. The time was not measured.
 
 ## Tests
 
-`ImporterTest#stopsAtHeaderWithOtherColumns` and `#acceptsValuesThatEqualColumnNames`. `#stopsAtHeaderThatSharesOneNameAmongRecordsWithoutDigits` is an expected failure.
-
-## Finds of the next tester
-
-An independent model tester showed both on real processes. No fix has been tried.
-
-- A later header with digits in its names, such as `van,2026,2027` or `van,co2,pm10`, is still read as a row. `ImporterTest#stopsAtHeaderWhoseNamesHaveDigits` is the expected failure.
-- Under an unnamed key column, the record `,NA,NA` stops the import as a header. Release 0.4.0 reported one bad row. `ImporterTest#skipsTextRecordWithBlankUnnamedKey` is the expected failure.
+`ImporterTest#stopsAtHeaderWithOtherColumns`, `#stopsAtHeaderThatSharesOneNameAmongRecordsWithoutDigits`, `#stopsAtHeaderWhoseNamesHaveDigits`, `#skipsTextRecordWithBlankUnnamedKey` and `#acceptsRowsThatResembleHeader`.

@@ -152,6 +152,11 @@ class ImporterTest {
           word,next | word,next,time;word,next,2027-01-05T08:00:05Z
           word      | word,translation;wood,Holz;word,Wort
           id        | id,ID,x;a,b,c;id,1,1
+          word      | word,count;the,100;word,57
+          word      | word,count,share;the,100,0.5;word,2027,0.1
+          word      | word,count;the,100;word,NA
+          van       | van,kind,year;v1,car,2020;v2,van,2021
+          van       | van,kind;v1,car;v2,van
           """)
   void acceptsRowsThatResembleHeader(String keyColumns, String lines) throws IOException {
     readColumns(lines.replace(';', '\n') + "\n", keyColumns);
@@ -172,27 +177,66 @@ class ImporterTest {
     assertThat(rows).containsExactly("next#word kind=noun");
   }
 
-  @Test
-  @Tag("expected-failure")
-  void stopsAtHeaderThatSharesOneNameAmongRecordsWithoutDigits() throws IOException {
-    readColumns("name,depot\nKim,north\nname,shift\nAda,late\n", "name");
-
-    assertThat(rows).containsExactly("Kim depot=north", "name depot=shift", "Ada depot=late");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "name,depot;Kim,north;name,shift;Ada,late",
+        "name,depot;kim,north;name,shift;ada,late",
+        "name,depot;Kim,North;Name,Shift;Ada,Late",
+        "name,depot;Kim,North;name,Shift;Ada,Late",
+        "Name,Depot;Kim,North;Name,Shift;Ada,Late"
+      })
+  void stopsAtHeaderThatSharesOneNameAmongRecordsWithoutDigits(String lines) {
+    assertStopsAtThirdLine(lines, "name");
   }
 
-  @Test
-  @Tag("expected-failure")
-  void stopsAtHeaderWhoseNamesHaveDigits() throws IOException {
-    readColumns("van,speed\nv1,80\nvan,2027\nv2,410\n", "van");
-
-    assertThat(rows).containsExactly("v1 speed=80", "van speed=2027", "v2 speed=410");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          van      | van,speed;v1,80;van,2027;v2,410
+          van      | van,speed,fuel;v1,80,40;van,1,2;v2,410,7
+          van      | van,speed,fuel;red,80,40;van,2026,2027;blue,410,7
+          van      | van,2024,2025;red,80,40;van,2026,2027;blue,410,7
+          van      | van,1,2;red,80,40;van,3,4;blue,410,7
+          van      | van,speed;red,80;van,2027-01-05;blue,410
+          van      | van,speed,fuel;red,80,40;van,co2,pm10;blue,410,7
+          van      | van,speed,fuel;red,80,40;van,co2,10;blue,410,7
+          van      | van,speed;red,80;co2,van;410,blue
+          van      | van,speed;red,80;2027,van;410,blue
+          column-1 | ,speed,fuel;1,80,40;,co2,pm10;2,410,7
+          column-1 | ,speed,fuel;1,80,40;,2026,2027;2,410,7
+          column-1 | ,speed,fuel;1,80,40;,battery,tire;2,410,7
+          """)
+  void stopsAtHeaderWhoseNamesHaveDigits(String keyColumns, String lines) {
+    assertStopsAtThirdLine(lines, keyColumns);
   }
 
-  @Test
+  private void assertStopsAtThirdLine(String lines, String keyColumns) {
+    assertThatThrownBy(() -> readColumns(lines.replace(';', '\n') + "\n", keyColumns))
+        .hasMessageContaining("line 3 is a header");
+    assertThat(rows).hasSize(1);
+  }
+
+  /** The third line equals a row of a word count, or of a table whose values are column names. */
+  @ParameterizedTest
   @Tag("expected-failure")
-  void skipsTextRecordWithBlankUnnamedKey() {
-    assertThatThrownBy(() -> readColumns(",speed,fuel\n1,80,40\n,NA,NA\n2,70,30\n", "column-1"))
-        .hasMessageContaining("header");
+  @ValueSource(
+      strings = {"van,speed;red,80;van,10;blue,410", "van,depot;red,north;shift,van;late,blue"})
+  void stopsAtHeaderWhoseNamesResembleValues(String lines) throws IOException {
+    readColumns(lines.replace(';', '\n') + "\n", "van");
+
+    assertThat(rows).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {",NA,NA", ",NA,", ",null,N/A", ",unknown,unknown", ",unknown,30", ",5,6"})
+  void skipsTextRecordWithBlankUnnamedKey(String record) throws IOException {
+    readColumns(",speed,fuel\n1,80,40\n" + record + "\n2,70,30\n", "column-1");
+
+    assertThat(rows).containsExactly("1 speed=80 fuel=40", "2 speed=70 fuel=30");
+    assertThat(messages).singleElement().asString().startsWith("3: the key column");
   }
 
   @Test
