@@ -1,47 +1,47 @@
-# A resumed bulk import applies twice once a record turns bad, or valid
+# A resumed bulk import applies twice if its rows have changed
 
-An independent model tester repeated an unchanged command with its `--load-id`, after a family that one record uses was dropped or added. A later put was replaced, and a deleted row returned. A load of 0.4.0's command did the same if the newer command rejects one of its records, or after the drop of any earlier family.
+Independent model testers repeated a command with its `--load-id`, each with another change: a family was dropped or added so that a record turned bad or valid, a bad line was deleted, or `--encoding` differed. A later put was replaced, and a deleted row returned.
+They also found the reverse. Reordered records of one key were reported as skipped, and a new file whose values had only changed columns was taken for the earlier one.
 
 ## Cause
 
-The stored id covered a checksum of the accepted rows. The table and the release decide which rows those are, and another id is a new load.
+Release 0.4.0 took the same `--load-id` with other rows for a new load. Nothing tells that from a repetition whose rows have changed.
 
 ## Fix
 
-The stored id covers only `--load-id` and a fingerprint of the input's text, so a repetition always finds its ranges. A generated id ends with that fingerprint, so the command rejects it for an edited file.
+Under one `--load-id`, a key range is loaded once: the same rows are skipped, and any others are rejected. The manual of 0.4.0 promised only the resumption with a printed id.
 
-That alone would skip a record that has become valid, if its key lies in a loaded range. So the rows' checksum is now recorded with each range, and a region rejects another one under the same id.
+- The checksum covers the sorted records, so it has the order of each key's records and no other order.
+- A printed id ends with the checksum, so the command checks it on servers of any release.
+- For an id of one's own, half of the stored id is the name's hash, and half is from the checksum. No release skips other rows, and the name survives on a server of 0.4.0 and among the discarded ids. A region rejects an overlap with the same name and other rows, also at the commit.
+- The command first asks each region of the input's range, so a rejection loads nothing. A server of 0.4.0 cannot answer, so the command rejects an id of one's own there, unless it finds the same rows loaded.
 
-The id of 0.4.0 cannot be computed once the rows or families differ. The command therefore rejects an unknown id if a range of that release starts at the input's lowest key. With a bad record, which may have had the lowest key, it does so if the range contains that key.
+The id of 0.4.0 hashes the name together with the rows, so a changed repetition cannot look it up. An unknown id that overlaps a range of that release is rejected if it is a UUID, as that release printed, if a record is bad, or if the input has the lowest key of such a load.
+That key is the lowest start among all regions, because a tester found new ids rejected at split keys.
+
+## Failed attempts
+
+1. An id with a checksum of the rows by family name. The table decides which records are accepted.
+2. An id with a fingerprint of the input's text. It changed with a deleted bad line or a title, which 0.4.0 had tolerated, and ignored the order of a line's fields.
+3. That, and a rejection of the same rows under another fingerprint. Another `--encoding` changes both.
 
 ## Rejected
 
-- An id without the input. It would refuse a job that uses one id for each night's file, which 0.4.0 accepts. A server of 0.4.0 would skip those rows silently.
-- A marker load under the id alone. Regions record no file without rows.
+- An id of the name alone. A server of 0.4.0 would skip other rows silently.
 - Rejecting each unknown id that overlaps a range of 0.4.0. Keys such as `vehicle#time` always overlap, so it would stop every job that names its loads.
 
 ## What remains
 
-- A load of 0.4.0 is not found if a record below its lowest key has become valid. Nor is a changed one on a server of 0.4.0, which does not report its ranges. No test covers the second case.
-- A server of 0.4.0 neither records nor compares the checksum. No row applies twice there, but one that has become valid can be skipped.
-- The checksum ignores the order of one key's records, which decides its value. It is due before the sort ends, and one that depended on the whole order would reject every reordered file.
+A load that 0.4.0 has begun under an id of one's own is not found if the repetition lacks its lowest key. That input equals a new load's in all that the region has recorded. `TransferCommandsTest#bulkImportRejectsOwnIdOfEarlierReleaseWithoutItsLowestRecord` is the expected failure.
+By the code, a changed repetition also misses a load of 0.4.0 whose range a region has [discarded](repeated-load-applies-twice.md).
 
 ## Cost
 
-A load cannot be resumed once its accepted rows have changed. A new load with a chosen id is rejected if it starts at the same key as one of 0.4.0, while the region keeps that range.
-Each range has 9 more bytes. The hash of each character and a second probe were not measured.
+A job that reuses one id for overlapping inputs is rejected. So is an id of one's own during the rolling restart, and a new UUID over a range of 0.4.0.
+Two names share their 32 bits with a probability of 2 in a million if a region remembers 8,448 loads, and the later one is then rejected.
+The sorted rows are read twice, or three times over a range of 0.4.0, and each region gets one more request. The time was not measured.
 
 ## Tests
 
-On real processes, all four forms of the tester's script now end in a rejection, and keep the later writes.
-
-`TransferCommandsTest#bulkImportRejectsRepetitionThatAcceptsOtherRecords` and the three tests after it, `BulkLoadTest#rejectsRepetitionWithAnotherRowChecksum` and `InputFingerprintTest`, with the mutants `import-load-id` and `load-row-checksum`.
-
-## Finds of the next tester
-
-An independent model tester showed each twice on real processes. Only the first has a fix.
-
-- **A regression that lost data.** Under an id of one's own, the same rows applied twice if the text had changed: a bad line was deleted, or a title or a skipped column differs. Release 0.4.0 skipped them. The row checksum now includes the user's id, and a region rejects a load whose checksum it has under another stored id. That is still less than the skip of 0.4.0, and lasts only while the region keeps that load's ranges. `TransferCommandsTest#bulkImportRejectsSameRowsInAnotherText` showed the second application before the fix. No further tester has tried it.
-- Another `--encoding` changes both the text and the rows, so the load applies twice, as in 0.4.0. `#bulkImportRejectsRepetitionWithAnotherEncoding` is the expected failure.
-- The hash ignores the order of a line's fields, so a new file whose values only changed columns gets the earlier load's id. `#bulkImportLoadsValuesThatChangedColumnsUnderReusedId` is the expected failure.
-- A new id of one's own is also rejected if the input's lowest key is a split key inside a load of 0.4.0, which the region cannot tell from that load's start. It has no test.
+The `bulkImport` tests of `TransferCommandsTest`, `LoadIdSelectorTest`, and `BulkLoadTest#rejectsRepetitionWithAnotherRowChecksum` with the three after it. The mutants are `import-load-id`, `load-row-checksum` and `load-name-at-commit`.
+Ten repetitions ran on real processes: before the fix, after it, and with the new command on servers of 0.4.0.

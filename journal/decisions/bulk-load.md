@@ -22,7 +22,7 @@ Only the last was built. The others were rejected by reading the code, not by me
 - **A region records key ranges, not file ids.** A file id proves nothing after a compaction, and a merge can join a loaded region with one that is not.
   The files of one load have adjacent ranges, which become one entry. [What a region remembers of them](../bugs/repeated-load-applies-twice.md) changed after 0.4.0.
 - **The load id is random by default.** An id from the content alone would silently skip an import that deliberately follows a delete.
-  With `--load-id`, the id also covers [a fingerprint of the input](../bugs/resumed-import-applies-twice-after-record-turns-bad.md), so a reused id cannot skip other rows.
+  With `--load-id`, [half of the id is the name's hash and half the rows' checksum](../bugs/resumed-import-applies-twice-after-record-turns-bad.md), so a reused id can neither skip other rows nor apply them over its own.
 - **The first request carries the whole file,** and its server validates the rows of other regions too. Only then do the other regions get their parts, so an invalid file changes nothing.
 - **Writes and loads share `MutationValidator`.** A schema change between validation and commit fails the attempt. A compaction that starts during the commit leaves retention versions unresolved, as in a replica.
 - **A change stream refuses the load,** and a replica's source always has one. Reads of the range wait for the commit, so a stream that is enabled meanwhile has the rows in its first scan.

@@ -1,9 +1,11 @@
 package io.regionstore.client;
 
+import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.LoadFileContent;
 import io.regionstore.runtime.StoreException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Sorted rows that {@link AsyncTable#load} adds to a table. A {@link LoadFileBuilder} creates it,
@@ -67,9 +69,16 @@ public final class LoadFile {
     return creationTimeMicros;
   }
 
+  /** Returns a file without rows, with which the regions of {@code range} can be probed. */
+  @InternalApi
+  public static LoadFile createEmpty(long loadId, long creationTimeMicros, KeyRange range) {
+    return new LoadFile(
+        LoadFileContent.encode(loadId, range, List.of(), new byte[0], 0, 0), creationTimeMicros);
+  }
+
   /**
-   * Returns a copy that a region rejects if it has loaded a file with the same load id and another
-   * {@code rowChecksum}. 0 is none, and {@link #toByteArray} omits it.
+   * Returns a copy that a region rejects if a load with the same name and other rows has covered
+   * one of its keys. 0 is for a load without a name, and {@link #toByteArray} omits the checksum.
    */
   @InternalApi
   public LoadFile withRowChecksum(long rowChecksum) {

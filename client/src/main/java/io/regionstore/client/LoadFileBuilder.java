@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Cuts rows in ascending key order into {@link LoadFile}s of about 16 MiB. An instance is not
@@ -54,28 +55,24 @@ public final class LoadFileBuilder {
    */
   @InternalApi
   public LoadFileBuilder(long loadId, List<String> families, Consumer<LoadFile> fileConsumer) {
-    this(
-        loadId,
-        /* creationTimeMicros= */ 0,
-        families,
-        /* maxVersionsByFamilyId= */ Map.of(),
-        fileConsumer);
+    this(loadId, /* creationTimeMicros= */ 0, families, /* versionLimits= */ Map::of, fileConsumer);
   }
 
   /**
    * Builders with one {@code loadId} must also have one {@code creationTimeMicros}. A row that is
-   * too large loses the versions beyond {@code maxVersionsByFamilyId}.
+   * too large loses the versions beyond the limits, by family id, that {@code versionLimits}
+   * returns then.
    */
   @InternalApi
   public LoadFileBuilder(
       long loadId,
       long creationTimeMicros,
       List<String> families,
-      Map<Integer, Integer> maxVersionsByFamilyId,
+      Supplier<Map<Integer, Integer>> versionLimits,
       Consumer<LoadFile> fileConsumer) {
     this.loadId = loadId;
     this.creationTimeMicros = creationTimeMicros;
-    this.cells = new LoadRowBuffer(maxVersionsByFamilyId);
+    this.cells = new LoadRowBuffer(versionLimits);
 
     this.families = new ArrayList<>(families);
     this.fileConsumer = fileConsumer;
@@ -87,7 +84,7 @@ public final class LoadFileBuilder {
         new SecureRandom().nextLong(),
         TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()),
         List.of(),
-        Map.of(),
+        Map::of,
         fileConsumer);
   }
 

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** Collects the cells of one row of a load. Only those that remain count against its limit. */
 final class LoadRowBuffer {
@@ -32,12 +33,12 @@ final class LoadRowBuffer {
                   .thenComparingInt(Cell::offset)
                   .reversed());
 
-  private final Map<Integer, Integer> maxVersionsByFamilyId;
+  private final Supplier<Map<Integer, Integer>> versionLimits;
   private ByteWriter cells = new ByteWriter(0);
   private int nextPassBytes = Limits.MAX_MUTATION_BYTES;
 
-  LoadRowBuffer(Map<Integer, Integer> maxVersionsByFamilyId) {
-    this.maxVersionsByFamilyId = Map.copyOf(maxVersionsByFamilyId);
+  LoadRowBuffer(Supplier<Map<Integer, Integer>> versionLimits) {
+    this.versionLimits = versionLimits;
   }
 
   boolean isEmpty() {
@@ -77,6 +78,7 @@ final class LoadRowBuffer {
   }
 
   private ByteWriter copyRemainingCells() {
+    Map<Integer, Integer> maxVersionsByFamilyId = versionLimits.get();
     var remaining = new ByteWriter(0);
     Cell previous = null;
     int versionCount = 0;

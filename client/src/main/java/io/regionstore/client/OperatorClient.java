@@ -1,7 +1,9 @@
 package io.regionstore.client;
 
+import com.google.protobuf.ByteString;
 import io.regionstore.client.internal.write.BufferedBulkWriter;
 import io.regionstore.protocol.ChangeCursor;
+import io.regionstore.protocol.LoadedRange;
 import io.regionstore.protocol.ReplicaSource;
 import io.regionstore.rpc.RpcMethod;
 import java.util.Iterator;
@@ -59,18 +61,22 @@ public interface OperatorClient extends RegionStoreClient {
       long maxBufferedBytes,
       Consumer<RowFailure> failureListener);
 
-  /** The result of {@link #probeLoad}. */
-  enum LoadStatus {
-    APPLIED,
-    NOT_APPLIED,
-    /** As {@link #NOT_APPLIED}, but a load of release 0.4.0 with another id starts at the key. */
-    AT_START_OF_LEGACY_LOAD,
-    /** As {@link #NOT_APPLIED}, but such a load has covered the key and lower ones. */
-    INSIDE_LEGACY_LOAD
-  }
+  /**
+   * The result of {@link #probeLoad}.
+   *
+   * @param isApplied whether the file's load has covered its start key
+   * @param isChecked false if the server is of release 0.4.0, which reports only {@code isApplied}
+   * @param resumeKey the first key that the probe has not checked, or empty if there is none
+   * @param legacyRanges those of the region that release 0.4.0 may have loaded
+   */
+  record LoadStatus(
+      boolean isApplied, boolean isChecked, ByteString resumeKey, List<LoadedRange> legacyRanges) {}
 
-  /** Returns whether a file of the load {@code loadId} has covered {@code key}, and blocks. */
-  LoadStatus probeLoad(String tableName, long loadId, long creationTimeMicros, byte[] key);
+  /**
+   * Checks {@code emptyFile} in the region of its start key, and blocks. It fails as a load with
+   * that id and range would.
+   */
+  LoadStatus probeLoad(String tableName, LoadFile emptyFile);
 
   /** Calls an idempotent {@code method} of the active master, with retries. */
   <Q, R> CompletableFuture<R> callMaster(RpcMethod<Q, R> method, Q request, boolean isWrite);

@@ -31,7 +31,7 @@ class LoadFileBuilderTest {
 
   @Test
   void countsOnlyRemainingCellsAgainstRowLimit() {
-    var limited = new LoadFileBuilder(1, 0, List.of("f", "g"), Map.of(2, 1), files::add);
+    var limited = new LoadFileBuilder(1, 0, List.of("f", "g"), () -> Map.of(2, 1), files::add);
     for (int index = 1; index <= 100; index++) {
       var value = new byte[1 << 20];
       value[0] = (byte) index;

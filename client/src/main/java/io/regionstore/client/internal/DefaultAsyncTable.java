@@ -198,9 +198,10 @@ final class DefaultAsyncTable implements AsyncTable {
         context, writer, caller, writerScope, maxBufferedBytes, failureListener);
   }
 
-  CompletableFuture<LoadStatus> probeLoad(long loadId, long creationTimeMicros, byte[] key) {
+  CompletableFuture<LoadStatus> probeLoad(LoadFile emptyFile) {
     return submitOperation(
-        key.length, scope -> LoadProbe.start(router, loadId, creationTimeMicros, key, scope));
+        emptyFile.getContent().getBytes().length,
+        scope -> LoadProbe.start(router, emptyFile, scope));
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.regionstore.client.ChangeStreamPage;
 import io.regionstore.client.ChangeToken;
 import io.regionstore.client.ClientOptions;
 import io.regionstore.client.GatewayClient;
+import io.regionstore.client.LoadFile;
 import io.regionstore.client.OperatorClient;
 import io.regionstore.client.QueryReader;
 import io.regionstore.client.Row;
@@ -217,11 +218,9 @@ public final class DefaultClient implements GatewayClient, OperatorClient {
   }
 
   @Override
-  public LoadStatus probeLoad(String tableName, long loadId, long creationTimeMicros, byte[] key) {
+  public LoadStatus probeLoad(String tableName, LoadFile emptyFile) {
     return caller.awaitRead(
-        () ->
-            getCachedTable(tableName, CallerIdentity.SELF)
-                .probeLoad(loadId, creationTimeMicros, key.clone()));
+        () -> getCachedTable(tableName, CallerIdentity.SELF).probeLoad(emptyFile));
   }
 
   @Override

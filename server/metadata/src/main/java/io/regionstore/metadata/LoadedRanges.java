@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.regionstore.protocol.DiscardedLoads;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.LoadedRange;
+import io.regionstore.protocol.NamedLoadIds;
 import io.regionstore.protocol.RegionRecord;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -54,33 +55,37 @@ public final class LoadedRanges {
         .min(START_ORDER);
   }
 
-  /** Returns whether {@code loadId} has another checksum than {@code rowChecksum}. 0 is unknown. */
-  public static boolean hasOtherRows(RegionRecord record, long loadId, long rowChecksum) {
-    return rowChecksum != 0
-        && record.getLoadedRangesList().stream()
-            .filter(loaded -> loaded.getLoadId() == loadId && loaded.getRowChecksum() != 0)
-            .anyMatch(loaded -> loaded.getRowChecksum() != rowChecksum);
-  }
-
-  /** Returns whether a load with another id than {@code loadId} has {@code rowChecksum}. */
-  public static boolean hasRowsOfOtherLoad(RegionRecord record, long loadId, long rowChecksum) {
-    return rowChecksum != 0
-        && record.getLoadedRangesList().stream()
-            .anyMatch(
-                loaded -> loaded.getLoadId() != loadId && loaded.getRowChecksum() == rowChecksum);
-  }
-
-  /** Returns the start keys of the ranges with {@code key} that release 0.4.0 may have loaded. */
-  public static List<ByteString> listLegacyStartKeys(RegionRecord record, ByteString key) {
+  /** Returns whether the name of {@code requested} has covered one of its keys with other rows. */
+  public static boolean hasOtherRows(RegionRecord record, LoadedRange requested) {
     return record.getLoadedRangesList().stream()
-        .filter(loaded -> !loaded.hasDiscardedLoads() && KeyRange.of(loaded).contains(key))
+        .filter(loaded -> !loaded.hasDiscardedLoads())
+        .filter(loaded -> KeyRange.of(loaded).overlaps(KeyRange.of(requested)))
+        .anyMatch(
+            loaded ->
+                hasNameOf(requested, loaded.getLoadId())
+                    && (loaded.getLoadId() != requested.getLoadId()
+                        || (loaded.getRowChecksum() != 0
+                            && loaded.getRowChecksum() != requested.getRowChecksum())));
+  }
+
+  /** Only a load with a row checksum has a name. */
+  private static boolean hasNameOf(LoadedRange requested, long loadId) {
+    return requested.getRowChecksum() != 0
+        && NamedLoadIds.hasSameName(requested.getLoadId(), loadId);
+  }
+
+  /** Returns the ranges that release 0.4.0 may have loaded. */
+  public static List<LoadedRange> listLegacyRanges(RegionRecord record) {
+    return record.getLoadedRangesList().stream()
+        .filter(loaded -> !loaded.hasDiscardedLoads())
         .filter(loaded -> loaded.getCreationTimeMicros() == 0 && loaded.getRowChecksum() == 0)
-        .map(LoadedRange::getStartKey)
-        .distinct()
         .toList();
   }
 
-  /** Returns whether the load of {@code requested} may have had a discarded range in its keys. */
+  /**
+   * Returns whether the load of {@code requested}, or one with its name, may have had a discarded
+   * range in its keys.
+   */
   public static boolean mayBeDiscarded(RegionRecord record, LoadedRange requested) {
     return record.getLoadedRangesList().stream()
         .filter(LoadedRange::hasDiscardedLoads)
@@ -88,10 +93,10 @@ public final class LoadedRanges {
         .map(LoadedRange::getDiscardedLoads)
         .anyMatch(
             discarded ->
-                (discarded.getLoadIdsList().contains(requested.getLoadId())
-                        && new KeyRange(
-                                ByteString.EMPTY, getEndKey(discarded, requested.getLoadId()))
-                            .contains(requested.getStartKey()))
+                discarded.getLoadIdsList().stream()
+                        .filter(id -> id == requested.getLoadId() || hasNameOf(requested, id))
+                        .map(id -> new KeyRange(ByteString.EMPTY, getEndKey(discarded, id)))
+                        .anyMatch(range -> range.contains(requested.getStartKey()))
                     || (discarded.hasMaxUnlistedTimeMicros()
                         && requested.getCreationTimeMicros()
                             <= discarded.getMaxUnlistedTimeMicros()));

@@ -123,7 +123,7 @@ final class TransferCommands {
         names = "--load-id",
         paramLabel = "ID",
         description =
-            "With --bulk, skip what an import of the same input has loaded under this id. Default: a new id, which is printed.")
+            "With --bulk, skip what an import of the same rows has loaded under this id, and reject other rows in its key range. Default: a new id, which is printed.")
     private String loadId = "";
 
     @Option(

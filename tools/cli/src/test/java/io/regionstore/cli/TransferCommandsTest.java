@@ -129,7 +129,9 @@ class TransferCommandsTest {
         cluster.execute(command.formatted(writeFile(rows)) + " --format json");
     assertThat(repetition.expectSuccess()).containsPattern("row_count.: ?0");
     assertThat(repetition.errors()).contains("3 row(s) were skipped");
-    cluster.execute(command.formatted(writeFile("van,state\nz,parked\n"))).expectSuccess();
+    String nextCommand = command.formatted(writeFile("van,state\nz,parked\n"));
+    cluster.execute(nextCommand).expectError(1, "had other rows");
+    cluster.execute(nextCommand.replace("first", "second")).expectSuccess();
     cluster
         .execute(command.formatted(writeFile("van,state\nb,idle\nc,\"unclosed\n")))
         .expectError(1, "No row was loaded");
@@ -166,24 +168,27 @@ class TransferCommandsTest {
     cluster.execute(command.formatted(writeFile("q,van\n2,z\n1,a\n"))).expectSuccess();
     assertThat(cluster.queryField("scan reordered", "key")).containsExactly("a");
 
-    cluster.execute(command.formatted(writeFile("van,q\na,2\nz,1\n"))).expectSuccess();
-    assertThat(cluster.queryField("scan reordered", "key")).containsExactly("a", "z");
+    cluster
+        .execute(command.formatted(writeFile("van,q\na,2\nz,1\n")))
+        .expectError(1, "had other rows");
+    assertThat(cluster.queryField("scan reordered", "key")).containsExactly("a");
   }
 
   @Test
-  @Tag("expected-failure")
   void bulkImportRejectsRepetitionWithAnotherLastRecordOfKey() throws IOException {
     cluster.execute("table create swapped --family f").expectSuccess();
     String command = "import swapped %s --key-columns van --bulk --load-id first";
     cluster.execute(command.formatted(writeFile("van,q\na,new\na,old\n"))).expectSuccess();
 
-    cluster.execute(command.formatted(writeFile("van,q\na,old\na,new\n"))).expectSuccess();
+    cluster
+        .execute(command.formatted(writeFile("van,q\na,old\na,new\n")))
+        .expectError(1, "had other rows");
 
     assertThat(cluster.execute("export swapped").expectSuccess()).contains(",old");
   }
 
   @Test
-  void bulkImportRejectsSameRowsInAnotherText() throws IOException {
+  void bulkImportSkipsSameRowsInAnotherText() throws IOException {
     cluster.execute("table create edited --family f").expectSuccess();
     String command =
         "import edited %s --key-columns van --skip-columns note --bulk --load-id first";
@@ -192,14 +197,13 @@ class TransferCommandsTest {
 
     String repetition = command.formatted(writeFile("van,q,note\na,1,y\n"));
 
-    assertThat(cluster.execute(repetition).toString()).contains("the same rows in another text");
+    assertThat(cluster.execute(repetition).toString()).contains("1 row(s) were skipped");
     assertThat(cluster.queryField("scan edited", "key")).isEmpty();
     cluster.execute(repetition.replace("first", "second")).expectSuccess();
     assertThat(cluster.queryField("scan edited", "key")).containsExactly("a");
   }
 
   @Test
-  @Tag("expected-failure")
   void bulkImportRejectsRepetitionWithAnotherEncoding() throws IOException {
     cluster.execute("table create recoded --family f").expectSuccess();
     String command =
@@ -208,21 +212,41 @@ class TransferCommandsTest {
     cluster.execute(command).expectSuccess();
     cluster.execute("delete recoded a").expectSuccess();
 
-    cluster.execute(command + " --encoding windows-1252").expectSuccess();
+    cluster.execute(command + " --encoding windows-1252").expectError(1, "had other rows");
 
-    assertThat(cluster.queryField("scan recoded", "key")).containsExactly("a", "b");
+    assertThat(cluster.queryField("scan recoded", "key")).containsExactly("b");
   }
 
   @Test
-  @Tag("expected-failure")
-  void bulkImportLoadsValuesThatChangedColumnsUnderReusedId() throws IOException {
-    cluster.execute("table create reused --family f").expectSuccess();
+  void bulkImportAcceptsReusedIdOnlyOutsideItsKeyRange() throws IOException {
+    cluster.execute("table create reused --family f --split-key c --split-key m").expectSuccess();
     String command = "import reused %s --key-columns van --bulk --load-id nightly";
-    cluster.execute(command.formatted(writeFile("van,p,q\na,1,2\n"))).expectSuccess();
+    cluster.execute(command.formatted(writeFile("van,p,q\nn,1,2\n"))).expectSuccess();
 
-    cluster.execute(command.formatted(writeFile("van,p,q\na,2,1\n")));
+    for (String rows : List.of("n,2,1\n", "a,1,2\nn,1,2\n", "a,1,2\nz,1,2\n")) {
+      CommandResult result = cluster.execute(command.formatted(writeFile("van,p,q\n" + rows)));
+      result.expectError(1, "give a new --load-id");
+    }
+    cluster.execute(command.formatted(writeFile("van,p,q\no,2,1\n"))).expectSuccess();
 
-    assertThat(cluster.execute("export reused").expectSuccess().lines()).hasSize(3);
+    assertThat(cluster.queryField("scan reused", "key")).containsOnly("n", "o");
+  }
+
+  @Test
+  void bulkImportLoadsNoFileBeforeItRejectsReusedId() throws IOException {
+    cluster.execute("table create preflight --family f --split-key m").expectSuccess();
+    String command = "import preflight %s --key-columns van --bulk --load-id nightly";
+    cluster.execute(command.formatted(writeFile("van,q\nn,1\n"))).expectSuccess();
+    String largeValue = "x".repeat(9 << 20);
+
+    // The first two rows fill a file of their own.
+    cluster
+        .execute(
+            command.formatted(
+                writeFile("van,q\na,%s\nb,%s\nc,1\nn,1\n".formatted(largeValue, largeValue))))
+        .expectError(1, "had other rows");
+
+    assertThat(cluster.queryField("scan preflight", "key")).containsExactly("n");
   }
 
   @Test
@@ -262,9 +286,7 @@ class TransferCommandsTest {
 
     assertThat(cluster.execute(command.formatted(writeFile(rows))).errors())
         .contains("2 row(s) were skipped");
-    cluster
-        .execute(command.formatted(writeFile(rows + "m,1\n")))
-        .expectError(1, "had another input");
+    cluster.execute(command.formatted(writeFile(rows + "m,1\n"))).expectError(1, "had other rows");
     assertThat(cluster.queryField("scan corrected", "key")).containsExactly("z");
   }
 
@@ -306,29 +328,101 @@ class TransferCommandsTest {
 
   /** The record of the key 0 was bad when the earlier release began the load. */
   @Test
-  @Tag("expected-failure")
   void bulkImportRecognizesLoadOfEarlierReleaseAfterLowestRecordTurnsValid() throws IOException {
-    resumeLoadOfEarlierRelease("upgraded-lowest", "van,q\nz,1\na,1\n0,1\n").expectSuccess();
+    resumeLoadOfEarlierRelease("upgraded-lowest", "van,q\nz,1\na,1\n0,1\n")
+        .expectError(1, "a load of release 0.4.0");
 
-    assertThat(cluster.queryField("scan upgraded-lowest", "key")).containsExactly("0", "a", "z");
+    assertThat(cluster.queryField("scan upgraded-lowest", "key")).isEmpty();
+  }
+
+  @Test
+  void bulkImportAcceptsNewIdAtSplitKeyOfLoadOfEarlierRelease() throws IOException {
+    loadWithEarlierRelease("upgraded-split", 1, "b", "m", "y");
+
+    cluster
+        .execute(
+            "import upgraded-split %s --key-columns van --bulk --load-id second"
+                .formatted(writeFile("van,q\nm,2\nn,2\n")))
+        .expectSuccess();
+
+    assertThat(cluster.queryField("scan upgraded-split", "key")).contains("n");
+  }
+
+  @Test
+  void bulkImportRejectsPrintedIdOfEarlierReleaseWithoutItsLowestRecord() throws IOException {
+    String loadId = "0b0e7c52-6f0c-4d0e-9a55-3f1d2c4b5a69";
+
+    resumeWithoutLowestRecord("upgraded-printed", loadId).expectError(1, "a load of release 0.4.0");
+
+    assertThat(cluster.queryField("scan upgraded-printed", "key")).containsExactly("b");
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void bulkImportRejectsOwnIdOfEarlierReleaseWithoutItsLowestRecord() throws IOException {
+    resumeWithoutLowestRecord("upgraded-own", "first").expectSuccess();
+
+    assertThat(cluster.queryField("scan upgraded-own", "key")).containsExactly("b", "y");
+  }
+
+  /** Release 0.4.0 has forgotten the load in the region of its lowest key. */
+  @Test
+  void bulkImportRejectsLoadOfEarlierReleaseThatOnlyLaterRegionRemembers() throws IOException {
+    cluster.execute("table create upgraded-later --family f --split-key m").expectSuccess();
+    try (var client = RegionStoreClient.connect(cluster.getSeeds())) {
+      long loadId = computeIdOfEarlierRelease("first", "b", "y");
+      var builder =
+          new LoadFileBuilder(loadId, List.of("f"), client.getTable("upgraded-later")::load);
+      builder.addPackedCells(new byte[] {'m'}, packCell(), packCell().length);
+      builder.finish();
+    }
+
+    cluster
+        .execute(
+            "import upgraded-later %s --key-columns van --bulk --load-id first"
+                .formatted(writeFile("van,q\nb,1\ny,1\n")))
+        .expectError(1, "a load of release 0.4.0");
+  }
+
+  private CommandResult resumeWithoutLowestRecord(String name, String loadId) throws IOException {
+    loadWithEarlierRelease(name, computeIdOfEarlierRelease(loadId, "b", "y"), "b", "y");
+    cluster.execute("delete %s y".formatted(name)).expectSuccess();
+    return cluster.execute(
+        "import %s %s --key-columns van --bulk --load-id %s"
+            .formatted(name, writeFile("van,q\ny,1\n"), loadId));
+  }
+
+  private static void loadWithEarlierRelease(String name, long loadId, String... keys) {
+    cluster.execute("table create %s --family f --split-key m".formatted(name)).expectSuccess();
+    try (var client = RegionStoreClient.connect(cluster.getSeeds())) {
+      var builder = new LoadFileBuilder(loadId, List.of("f"), client.getTable(name)::load);
+      for (String key : keys) {
+        builder.addPackedCells(key.getBytes(StandardCharsets.UTF_8), packCell(), packCell().length);
+      }
+      builder.finish();
+    }
+  }
+
+  private static long computeIdOfEarlierRelease(String loadId, String... keys) {
+    var checksum = new CRC32C();
+    for (String key : keys) {
+      checksum.update(key.getBytes(StandardCharsets.UTF_8));
+      checksum.update(packCell());
+    }
+    String identity = "%d %d %s".formatted(checksum.getValue(), keys.length, loadId);
+    UUID hash = UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8));
+    return hash.getMostSignificantBits() ^ hash.getLeastSignificantBits();
   }
 
   /** The row that the first attempt has loaded is deleted in between. */
   private CommandResult resumeLoadOfEarlierRelease(String name, String rows, String... changes)
       throws IOException {
     cluster.execute("table create %s --family f".formatted(name)).expectSuccess();
-    var checksum = new CRC32C();
-    for (String key : List.of("z", "a")) {
-      checksum.update(key.getBytes(StandardCharsets.UTF_8));
-      checksum.update(packCell());
-    }
-    UUID hash =
-        UUID.nameUUIDFromBytes((checksum.getValue() + " 2 first").getBytes(StandardCharsets.UTF_8));
     try (var client = RegionStoreClient.connect(cluster.getSeeds())) {
       // Release 0.4.0 derives this id, and is interrupted after the lowest key.
       var builder =
           new LoadFileBuilder(
-              hash.getMostSignificantBits() ^ hash.getLeastSignificantBits(),
+              computeIdOfEarlierRelease("first", "z", "a"),
               List.of("f"),
               client.getTable(name)::load);
       builder.addPackedCells(new byte[] {'a'}, packCell(), packCell().length);
@@ -380,6 +474,45 @@ class TransferCommandsTest {
     }
 
     assertThat(cluster.queryField("scan " + name, "key")).isEmpty();
+  }
+
+  @Test
+  void bulkImportPrunesLargeRowByVersionLimitThatWasRaisedAfterItsStart() throws IOException {
+    cluster.execute("table create raised --family f:max-versions=1").expectSuccess();
+    String records =
+        IntStream.rangeClosed(1, 4)
+            .mapToObj(index -> "a,f,q,179922240000000%d,%s\n".formatted(index, "x".repeat(9 << 20)))
+            .collect(Collectors.joining());
+    var input =
+        new ByteArrayInputStream((EXPORT_HEADER + records).getBytes(StandardCharsets.UTF_8)) {
+          @Override
+          public synchronized int read(byte[] buffer, int offset, int length) {
+            if (pos < count && pos + length >= count) {
+              cluster
+                  .execute("table alter raised --update-family f:max-versions=2")
+                  .expectSuccess();
+            }
+            return super.read(buffer, offset, length);
+          }
+        };
+    var progress = new Progress(new PrintWriter(new StringWriter()), false, () -> Double.NaN);
+
+    try (var client = RegionStoreClient.connect(cluster.getSeeds())) {
+      Importer.loadRows(
+              client,
+              "raised",
+              input,
+              ImportOptions.forKeyColumns(List.of()),
+              new BulkOptions("", directory),
+              progress)
+          .throwIfIncomplete();
+
+      Scan scan = Scan.ALL.withSelection(Selection.NEWEST.withAllVersions());
+      assertThat(client.getTable("raised").scanToList(scan))
+          .flatMap(Row::getCells)
+          .map(Cell::timestampMicros)
+          .containsExactly(1799222400000004L, 1799222400000003L);
+    }
   }
 
   private static byte[] packCell() {

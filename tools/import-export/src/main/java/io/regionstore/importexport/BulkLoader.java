@@ -24,13 +24,8 @@ import io.regionstore.runtime.ErrorCode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -40,11 +35,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 
 /**
@@ -55,8 +48,6 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
   /** A repeated load applies once, so it may outwait compactions that exceed its timeout. */
   private static final int MAX_ATTEMPT_COUNT = 10;
 
-  private static final Pattern GENERATED_ID = Pattern.compile(".+/input-[0-9a-f]{16}");
-
   private final OperatorClient client;
   private final Table table;
   private final TableDefinition definition;
@@ -65,15 +56,8 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
   private final RowSorter sorter;
   private final ByteWriter packedCells = new ByteWriter(0);
 
-  /** A sum of the accepted rows' digests, which their order does not affect. */
-  private long rowChecksum;
-
-  private final MessageDigest rowDigest = createDigest();
-
   /** That of release 0.4.0, which has the families' indexes in the table's definition. */
   private final CRC32C packedChecksum = new CRC32C();
-
-  private final ByteWriter checksumInput = new ByteWriter(0);
 
   /** The order of stored cells, which spares the servers a sort of each row. */
   private final Comparator<Cell> cellOrder;
@@ -81,6 +65,7 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
   private CompletableFuture<Void> runningLoad = CompletableFuture.completedFuture(null);
   private byte[] lastKey = {};
   private byte[] minKey = {};
+  private byte[] maxKey = {};
   private long rowCount;
   private long sortedRecordCount;
   private long recordCount;
@@ -162,9 +147,11 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
     Limits.checkLength("row", packedCells.getLength(), Limits.MAX_MUTATION_BYTES);
     packedChecksum.update(row.key());
     packedChecksum.update(packedCells.getArray(), 0, packedCells.getLength());
-    updateRowChecksum(row.key(), cells);
     if (recordCount == 0 || Arrays.compareUnsigned(row.key(), minKey) < 0) {
       minKey = row.key();
+    }
+    if (Arrays.compareUnsigned(row.key(), maxKey) > 0) {
+      maxKey = row.key();
     }
     try {
       sorter.addRow(row.key(), packedCells.getArray(), packedCells.getLength());
@@ -176,31 +163,6 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
     }
     lastKey = row.key();
     recordCount++;
-  }
-
-  /** {@code cells} are sorted within each family. This method reorders the families. */
-  private void updateRowChecksum(byte[] key, Cell[] cells) {
-    Arrays.sort(cells, Comparator.comparing(Cell::family));
-    checksumInput.truncate(0);
-    checksumInput.writeField(key);
-    checksumInput.writeVarint(cells.length);
-    for (Cell cell : cells) {
-      checksumInput.writeField(cell.family().getBytes(StandardCharsets.UTF_8));
-      checksumInput.writeField(cell.qualifier());
-      checksumInput.writeLong(cell.timestampMicros());
-      checksumInput.writeField(cell.value());
-    }
-    rowDigest.update(checksumInput.getArray(), 0, checksumInput.getLength());
-    rowChecksum += ByteBuffer.wrap(rowDigest.digest()).getLong();
-  }
-
-  /** A CRC is linear, so a sum of CRCs would often survive a swap of two rows' values. */
-  private static MessageDigest createDigest() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException absent) {
-      throw new IllegalStateException("the JDK lacks SHA-256", absent);
-    }
   }
 
   /** A server would reject the cell's whole file, and could not name its line. */
@@ -239,30 +201,31 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
   }
 
   /** Loads nothing if too many errors have stopped the reading. */
-  Importer.Result loadRows(long inputFingerprint) {
+  Importer.Result loadRows() {
     if (getStopLineNumber() != 0) {
       reportNote("no row was loaded");
       return new Importer.Result(0, getErrorCount(), getStopLineNumber());
     }
-    String inputSuffix = "/input-%016x".formatted(inputFingerprint);
-    String loadId =
-        bulkOptions.loadId().isEmpty()
-            ? Instant.now().truncatedTo(ChronoUnit.MILLIS) + "/" + UUID.randomUUID() + inputSuffix
-            : bulkOptions.loadId();
-    long storedLoadId = selectLoadId(loadId, inputSuffix);
-    // Another --load-id may load the same rows again.
-    rowChecksum += hashIdentity(loadId);
+    String loadId;
+    LoadIdSelector.StoredId storedId;
+    try {
+      var selector = new LoadIdSelector(describeInput(), this::probeLoad);
+      loadId = bulkOptions.loadId().isEmpty() ? selector.generateLoadId() : bulkOptions.loadId();
+      storedId = selector.selectStoredId(loadId);
+    } catch (IOException failure) {
+      throw createSortError(failure);
+    }
     reportNote(
         "to resume this load after an interruption, repeat the command with --load-id " + loadId);
     var builder =
         new LoadFileBuilder(
-            storedLoadId,
-            parseCreationTimeMicros(loadId),
+            storedId.loadId(),
+            storedId.creationTimeMicros(),
             families,
-            listVersionLimits(),
-            this::startLoad);
+            this::listVersionLimits,
+            file -> startLoad(file.withRowChecksum(storedId.rowChecksum())));
     try {
-      sorter.drainRows(
+      sorter.scanRows(
           (key, cells) -> {
             builder.addPackedCells(key, cells, cells.length);
             countSortedRecord(key);
@@ -298,19 +261,10 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
     sortedRecordCount++;
   }
 
-  /** Returns the instant before the first slash of {@code loadId}, or 0 if there is none. */
-  private static long parseCreationTimeMicros(String loadId) {
-    try {
-      return Math.max(
-          0, TimeUnit.SECONDS.toMicros(Instant.parse(loadId.split("/", 2)[0]).getEpochSecond()));
-    } catch (DateTimeParseException failure) {
-      return 0;
-    }
-  }
-
+  /** Looks them up again, because a limit may have been raised since the import started. */
   private Map<Integer, Integer> listVersionLimits() {
     var limitsByFamilyId = new HashMap<Integer, Integer>();
-    for (FamilyDefinition family : definition.families()) {
+    for (FamilyDefinition family : client.getAdmin().lookUpTable(table.getName()).families()) {
       limitsByFamilyId.put(
           families.indexOf(family.name()) + 1, computeVersionLimit(family.retention()));
     }
@@ -342,45 +296,20 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
             failure));
   }
 
-  /**
-   * Returns the id under which regions record the load. It depends on the input's text, and not on
-   * which records are accepted, so a repetition finds it after any change of the table.
-   */
-  private long selectLoadId(String loadId, String inputSuffix) {
-    long storedLoadId = hashIdentity(loadId + inputSuffix);
-    if (GENERATED_ID.matcher(loadId).matches()) {
-      if (!loadId.endsWith(inputSuffix)) {
-        throw new IllegalArgumentException(
-            "load %s had another input. To add all rows, which undoes later writes to them, omit --load-id"
-                .formatted(loadId));
-      }
-      return storedLoadId;
-    }
-    if (recordCount == 0 || probeLoad(storedLoadId, loadId) == LoadStatus.APPLIED) {
-      return storedLoadId;
-    }
-    // A load that 0.4.0 has begun keeps its id.
-    long legacyLoadId =
-        hashIdentity("%d %d %s".formatted(packedChecksum.getValue(), recordCount, loadId));
-    LoadStatus status = probeLoad(legacyLoadId, loadId);
-    // A bad record may have the key at which that release started.
-    if (status == LoadStatus.AT_START_OF_LEGACY_LOAD
-        || (status == LoadStatus.INSIDE_LEGACY_LOAD && getErrorCount() > 0)) {
-      throw new IllegalArgumentException(
-          "a load of release 0.4.0 has covered the input's lowest key, and may be load %s with other rows or families. To add all rows, which undoes later writes to them, omit --load-id"
-              .formatted(loadId));
-    }
-    return status == LoadStatus.APPLIED ? legacyLoadId : storedLoadId;
+  private LoadIdSelector.Input describeInput() throws IOException {
+    var checksum = new RowChecksum(families);
+    sorter.scanRows(checksum);
+    return new LoadIdSelector.Input(
+        sorter,
+        KeyRange.copyOf(minKey, Arrays.copyOf(maxKey, maxKey.length + 1)),
+        checksum.computeValue(),
+        packedChecksum.getValue() + " " + recordCount,
+        getErrorCount() > 0);
   }
 
-  /** Every release loads the lowest key first. */
-  private LoadStatus probeLoad(long storedLoadId, String loadId) {
-    return client.probeLoad(table.getName(), storedLoadId, parseCreationTimeMicros(loadId), minKey);
-  }
-
-  private static long hashIdentity(String identity) {
-    UUID hash = UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8));
-    return hash.getMostSignificantBits() ^ hash.getLeastSignificantBits();
+  private LoadStatus probeLoad(LoadFile emptyFile) {
+    return callWithRetries(
+        "the check of --load-id", () -> client.probeLoad(table.getName(), emptyFile));
   }
 
   private void startLoad(LoadFile file) {
@@ -388,9 +317,7 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
     progress.redrawLine(() -> "loading: %d%%".formatted(100 * sortedRecordCount / recordCount));
     int[] rowCounts = rowCountsOfKeys.stream().mapToInt(Integer::intValue).toArray();
     rowCountsOfKeys.clear();
-    runningLoad =
-        CompletableFuture.runAsync(
-            () -> countRows(file, rowCounts, loadFile(file.withRowChecksum(rowChecksum))));
+    runningLoad = CompletableFuture.runAsync(() -> countRows(file, rowCounts, loadFile(file)));
   }
 
   /** {@code rowCounts} has an element for each key of {@code file}. */
@@ -418,16 +345,21 @@ final class BulkLoader extends ReportingConsumer implements Closeable {
   /** Returns the ranges that an earlier import had loaded. */
   private List<KeyRange> loadFile(LoadFile file) {
     var attempts = new LoadAttempts();
+    List<KeyRange> skippedRanges =
+        callWithRetries("the load of a file", () -> table.loadAndListSkipped(file, attempts));
+    loadedFileCount++;
+    return skippedRanges;
+  }
+
+  private <T> T callWithRetries(String description, Supplier<T> call) {
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        List<KeyRange> skippedRanges = table.loadAndListSkipped(file, attempts);
-        loadedFileCount++;
-        return skippedRanges;
+        return call.get();
       } catch (RegionStoreException failure) {
         if (attemptCount == MAX_ATTEMPT_COUNT || !isTransient(failure)) {
           throw failure;
         }
-        reportNote("repeating the load of a file: " + failure.getMessage());
+        reportNote("repeating %s: %s".formatted(description, failure.getMessage()));
       }
     }
   }

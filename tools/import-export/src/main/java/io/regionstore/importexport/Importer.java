@@ -114,13 +114,8 @@ public final class Importer {
             bulkOptions,
             progress)) {
       loader.checkTable();
-      var fingerprint = new InputFingerprint();
-      parseText(
-          fingerprint.wrapReader(decodeInput(input, options.encoding())),
-          options,
-          families,
-          loader);
-      return loader.loadRows(fingerprint.getValue());
+      readRecords(input, options, families, loader);
+      return loader.loadRows();
     } catch (IllegalArgumentException exception) {
       throw new StoreException(
           ErrorCode.INVALID_ARGUMENT, exception.getMessage() + ". No row was loaded");
@@ -136,17 +131,11 @@ public final class Importer {
   static void readRecords(
       InputStream bytes, ImportOptions options, List<String> families, RowConsumer consumer)
       throws IOException {
-    parseText(decodeInput(bytes, options.encoding()), options, families, consumer);
-  }
-
-  private static void parseText(
-      Reader text, ImportOptions options, List<String> families, RowConsumer consumer)
-      throws IOException {
     var mapping = new ColumnMapping(options, families);
     if (!options.family().isEmpty()) {
       mapping.checkFamily(options.family());
     }
-    var lineEnd = new LineEndTracker(text);
+    var lineEnd = new LineEndTracker(decodeInput(bytes, options.encoding()));
     var input = new BufferedReader(lineEnd, 1 << 16);
     String prefix = peekPrefix(input, PEEK_LENGTH);
     if (BINARY_START.matcher(prefix).lookingAt()) {

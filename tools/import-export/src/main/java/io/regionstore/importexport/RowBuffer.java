@@ -37,6 +37,10 @@ final class RowBuffer {
     cellOffsets[rowCount] = cells.getLength();
   }
 
+  boolean isEmpty() {
+    return rowCount == 0;
+  }
+
   boolean isFull(long maxBytes) {
     return rowCount == MAX_ROW_COUNT
         || (long) keys.getLength() + cells.getLength() + rowCount * ROW_OVERHEAD_BYTES >= maxBytes;
@@ -44,6 +48,14 @@ final class RowBuffer {
 
   /** Passes all rows to {@code sink} in order, and removes them. */
   void drainRows(RowSorter.RowSink sink) throws IOException {
+    scanRows(sink);
+    keys.truncate(0);
+    cells.truncate(0);
+    rowCount = 0;
+  }
+
+  /** Passes all rows to {@code sink} in order. */
+  void scanRows(RowSorter.RowSink sink) throws IOException {
     var entries = new long[rowCount];
     Arrays.setAll(entries, index -> index);
     sortEntries(entries, 0, rowCount, /* depth= */ 0);
@@ -53,9 +65,6 @@ final class RowBuffer {
           Arrays.copyOfRange(keys.getArray(), keyOffsets[index], keyOffsets[index + 1]),
           Arrays.copyOfRange(cells.getArray(), cellOffsets[index], cellOffsets[index + 1]));
     }
-    keys.truncate(0);
-    cells.truncate(0);
-    rowCount = 0;
   }
 
   /**

@@ -44,14 +44,16 @@ final class RowSorter implements Closeable {
     }
   }
 
-  /** Passes all rows to {@code sink}. Call it once. */
-  void drainRows(RowSink sink) throws IOException {
+  /** Passes all rows to {@code sink}. It may be repeated, but no row may be added after it. */
+  void scanRows(RowSink sink) throws IOException {
     if (runs.isEmpty()) {
-      buffer.drainRows(sink);
-    } else {
-      spillBuffer();
-      mergeRuns(runs, sink);
+      buffer.scanRows(sink);
+      return;
     }
+    if (!buffer.isEmpty()) {
+      spillBuffer();
+    }
+    mergeRuns(runs, sink);
   }
 
   @Override

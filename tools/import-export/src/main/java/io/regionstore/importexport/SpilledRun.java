@@ -16,7 +16,7 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A temporary file of rows that is written once and then read once. On POSIX systems it has no name
+ * A temporary file of rows that is written once and then read. On POSIX systems it has no name
  * while it is open, so a killed process leaves nothing behind.
  */
 final class SpilledRun implements Closeable {
@@ -25,6 +25,7 @@ final class SpilledRun implements Closeable {
   private final FileChannel channel;
   private final CodedOutputStream output;
   private @Nullable CodedInputStream input;
+  private long rowCount;
   private long remainingRowCount;
 
   private SpilledRun(FileChannel channel) {
@@ -40,11 +41,12 @@ final class SpilledRun implements Closeable {
   void writeRow(byte[] key, byte[] cells) throws IOException {
     output.writeByteArrayNoTag(key);
     output.writeByteArrayNoTag(cells);
-    remainingRowCount++;
+    rowCount++;
   }
 
   void startReading() throws IOException {
     output.flush();
+    remainingRowCount = rowCount;
     input =
         CodedInputStream.newInstance(Channels.newInputStream(channel.position(0)), BUFFER_BYTES);
   }

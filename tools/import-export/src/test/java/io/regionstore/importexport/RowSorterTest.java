@@ -33,7 +33,9 @@ class RowSorterTest {
         byte[] cells = ("row-" + index).getBytes(UTF_8);
         sorter.addRow(key.getBytes(UTF_8), cells, cells.length);
       }
-      sorter.drainRows(
+      // A scan leaves the rows for the next one.
+      sorter.scanRows((_, _) -> {});
+      sorter.scanRows(
           (key, cells) ->
               sortedRows.add(Map.entry(new String(key, UTF_8), new String(cells, UTF_8))));
     }

@@ -1,6 +1,7 @@
 package io.regionstore.client.internal.write;
 
 import com.google.protobuf.ByteString;
+import io.regionstore.client.LoadFile;
 import io.regionstore.client.OperatorClient.LoadStatus;
 import io.regionstore.client.RegionStoreException;
 import io.regionstore.client.internal.core.CallerScope;
@@ -9,42 +10,38 @@ import io.regionstore.client.internal.routing.Call;
 import io.regionstore.client.internal.routing.Operation;
 import io.regionstore.client.internal.routing.TableRouter;
 import io.regionstore.protocol.DataMethods;
-import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.LoadFileContent;
 import io.regionstore.protocol.LoadRequest;
 import io.regionstore.protocol.LoadResponse;
 import io.regionstore.protocol.Rejection;
 import io.regionstore.rpc.Address;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Finds out whether a load has been applied to one key, by the check of a file without rows. */
+/** Finds out what one region has recorded of a load, by the check of a file without rows. */
 public final class LoadProbe extends Operation {
   private final CompletableFuture<LoadStatus> result = new CompletableFuture<>();
   private final TableRouter router;
-  private final ByteString probedKey;
   private final LoadRequest request;
 
   private LoadProbe(TableRouter router, byte[] key, LoadRequest request, CallerScope scope) {
     super(key, /* isReverse= */ false, scope);
     this.router = router;
-    this.probedKey = ByteString.copyFrom(key);
     this.request = request;
   }
 
   public static CompletableFuture<LoadStatus> start(
-      TableRouter router, long loadId, long creationTimeMicros, byte[] key, CallerScope scope) {
-    KeyRange range = KeyRange.copyOf(key, Arrays.copyOf(key, key.length + 1));
-    LoadFileContent file = LoadFileContent.encode(loadId, range, List.of(), new byte[0], 0, 0);
+      TableRouter router, LoadFile emptyFile, CallerScope scope) {
+    LoadFileContent file = emptyFile.getContent();
     LoadRequest request =
         LoadRequest.newBuilder()
             .setFile(ByteString.copyFrom(file.getBytes()))
-            .setCreationTimeMicros(creationTimeMicros)
+            .setCreationTimeMicros(emptyFile.getCreationTimeMicros())
+            .setRowChecksum(emptyFile.getRowChecksum())
             .setOperationTimeNanos(Long.MIN_VALUE)
             .setMode(LoadRequest.Mode.CHECK)
             .build();
-    var probe = new LoadProbe(router, key, request, scope);
+    var probe = new LoadProbe(router, file.getRange().start().toByteArray(), request, scope);
     router.start(probe);
     return probe.result;
   }
@@ -81,15 +78,12 @@ public final class LoadProbe extends Operation {
       router.retryPolicy.handleRejection(call, response.getRejection());
     } else if (call.tryRelease(this)) {
       router.finish(this);
-      if (!response.hasRejection() && (response.getIsSkipped() || !response.getIsCheck())) {
-        result.complete(LoadStatus.APPLIED);
-      } else if (response.getLegacyStartKeysList().contains(probedKey)) {
-        result.complete(LoadStatus.AT_START_OF_LEGACY_LOAD);
-      } else if (response.getLegacyStartKeysCount() > 0) {
-        result.complete(LoadStatus.INSIDE_LEGACY_LOAD);
-      } else {
-        result.complete(LoadStatus.NOT_APPLIED);
-      }
+      result.complete(
+          new LoadStatus(
+              !response.hasRejection() && (response.getIsSkipped() || !response.getIsCheck()),
+              response.getIsCheck(),
+              response.getResumeKey(),
+              response.getLegacyRangesList()));
     }
   }
 }

@@ -69,6 +69,11 @@ public final class RangeLocks {
     return result;
   }
 
+  /** Completes when the outcome of a load's commit that is in flight now is definite. */
+  public CompletableFuture<Void> awaitLoadCommit() {
+    return hasReadLockedRange() ? lastLoad : Futures.completedVoid();
+  }
+
   void addRowLock(ByteString key, RowLock lock) {
     List<RowLock> queue = rowLocksByKey.computeIfAbsent(key, _ -> new ArrayList<>());
     queue.add(lock);

@@ -10,6 +10,7 @@ import io.regionstore.protocol.MaintainTableRequest;
 import io.regionstore.protocol.MaintainTableResponse;
 import io.regionstore.region.core.HostContext;
 import io.regionstore.region.core.Region;
+import io.regionstore.runtime.Futures;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -36,7 +37,17 @@ public final class RangeMaintainer {
     startLsn = host.log().getLastLsn();
   }
 
+  /** An undo snapshot follows the flush, and must have each load that can still succeed. */
   public CompletableFuture<MaintainTableResponse> maintainRanges(
+      Flusher flusher, Compactor compactor) {
+    return Futures.awaitAll(
+            listAllOpenRegions().stream()
+                .map(region -> region.getRangeLocks().awaitLoadCommit())
+                .toList())
+        .thenCompose(_ -> flushAndMaintainRanges(flusher, compactor));
+  }
+
+  private CompletableFuture<MaintainTableResponse> flushAndMaintainRanges(
       Flusher flusher, Compactor compactor) {
     CompletableFuture<List<Integer>> confirmedIndexes =
         host.hasRestriction(GrowthRestriction.NO_FLUSHES) && !request.getIsFlushAdmitted()

@@ -161,20 +161,8 @@ public final class LoadHandler {
     if (region == null) {
       return reject(routes.createRejection(startKey, false));
     }
-    if (LoadedRanges.hasOtherRows(region.getRecord(), file.getLoadId(), request.getRowChecksum())) {
-      throw new StoreException(
-          ErrorCode.INVALID_ARGUMENT,
-          "an earlier attempt with this --load-id had other rows, as after a change of the options or of which records are bad, so it cannot be resumed."
-              + " To add all rows, which undoes later writes to them, omit --load-id");
-    }
-    if (LoadedRanges.hasRowsOfOtherLoad(
-        region.getRecord(), file.getLoadId(), request.getRowChecksum())) {
-      throw new StoreException(
-          ErrorCode.INVALID_ARGUMENT,
-          "an earlier attempt with this --load-id had the same rows in another text, as with another title or bad line. Resume it with that input."
-              + " To add all rows, which undoes later writes to them, omit --load-id");
-    }
     KeyRange range = file.getRange().intersect(region.getRange());
+    checkLoadName(new Attempt(request, file, region, range));
     LoadedRange loaded =
         LoadedRanges.findFirstOverlap(region.getRecord(), file.getLoadId(), range).orElse(null);
     if (loaded != null && KeyRange.of(loaded).contains(range.start())) {
@@ -225,6 +213,15 @@ public final class LoadHandler {
     }
   }
 
+  private static void checkLoadName(Attempt attempt) {
+    if (LoadedRanges.hasOtherRows(attempt.region.getRecord(), attempt.createLoadedRange())) {
+      throw new StoreException(
+          ErrorCode.INVALID_ARGUMENT,
+          "an earlier import with this --load-id had other rows in the same key range, as after a change of the input, of the options or of which records are bad."
+              + " To resume it, repeat it unchanged. To add all rows, which undoes later writes to them, give a new --load-id or none");
+    }
+  }
+
   /** Returns why {@code attempt} cannot commit now, or null. Throws if it never can. */
   private @Nullable Rejection checkAttempt(Attempt attempt) {
     RegionRecord record = attempt.region.getRecord();
@@ -234,6 +231,7 @@ public final class LoadHandler {
             .isPresent()) {
       return Rejections.OFFLINE;
     }
+    checkLoadName(attempt);
     if (LoadedRanges.mayBeDiscarded(record, attempt.createLoadedRange())) {
       throw new StoreException(
           ErrorCode.INVALID_ARGUMENT,
@@ -486,9 +484,10 @@ public final class LoadHandler {
     return createResponse()
         .setResumeKey(isComplete ? ByteString.EMPTY : endKey)
         .setIsCheck(attempt.isCheck())
-        .addAllLegacyStartKeys(
-            LoadedRanges.listLegacyStartKeys(
-                attempt.region.getRecord(), attempt.file.getRange().start()))
+        .addAllLegacyRanges(
+            attempt.isCheck()
+                ? LoadedRanges.listLegacyRanges(attempt.region.getRecord())
+                : List.of())
         .build();
   }
 

@@ -28,6 +28,7 @@ import io.regionstore.protocol.DataMethods;
 import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.LoadFileContent;
 import io.regionstore.protocol.LoadRequest;
+import io.regionstore.protocol.NamedLoadIds;
 import io.regionstore.protocol.PackedMutations;
 import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.SimulatedNetwork;
@@ -119,14 +120,46 @@ class BulkLoadTest {
 
   /** A server of release 0.4.0 records no checksum. */
   @Test
-  @Tag("expected-failure")
   void rejectsOtherRowsIfEarlierAttemptHasNoRowChecksum() {
-    load(createFile("loaded", "b", "n"));
-    lastLoadId--;
+    load(createNamedFile(/* rowChecksum= */ 1, "b", "n").withRowChecksum(0));
 
-    load(createFile("loaded", "b", "c", "n").withRowChecksum(2));
+    assertThatThrownBy(() -> load(createNamedFile(/* rowChecksum= */ 2, "b", "c", "n")))
+        .hasMessageContaining("had other rows");
 
-    assertThat(script.scanKeys(Scan.ALL)).containsExactly("b", "n");
+    load(createNamedFile(/* rowChecksum= */ 1, "b", "n"));
+    assertThat(script.readVersions("n")).containsExactly("loaded");
+  }
+
+  @Test
+  void rejectsOtherRowsUnderNameWhoseRangeWasDiscarded() {
+    load(createNamedFile(/* rowChecksum= */ 1, "b"));
+    loadOthers(LoadedRanges.MIN_LOAD_COUNT, LONG_KEY);
+
+    assertThatThrownBy(() -> load(createNamedFile(/* rowChecksum= */ 2, "b", "c")))
+        .hasMessageContaining("too many later loads");
+
+    assertThat(script.readVersions("b")).containsExactly("loaded");
+  }
+
+  @Test
+  void appliesOneOfTwoConcurrentLoadsWithOneName() {
+    List<CompletableFuture<Void>> loads =
+        List.of(
+            script.table.load(createNamedFile(/* rowChecksum= */ 1, "b")),
+            script.table.load(createNamedFile(/* rowChecksum= */ 2, "b", "c")));
+
+    script.simulation.runUntil(() -> loads.stream().allMatch(CompletableFuture::isDone), TIMEOUT);
+
+    assertThat(loads).filteredOn(CompletableFuture::isCompletedExceptionally).hasSize(1);
+    assertThat(script.readVersions("b")).containsExactly("loaded");
+  }
+
+  private LoadFile createNamedFile(long rowChecksum, String... keys) {
+    long previousLoadId = lastLoadId;
+    lastLoadId = NamedLoadIds.composeId(/* nameHash= */ -1, rowChecksum) - 1;
+    LoadFile file = createFile("loaded", keys).withRowChecksum(rowChecksum);
+    lastLoadId = previousLoadId;
+    return file;
   }
 
   @ParameterizedTest
@@ -221,6 +254,23 @@ class BulkLoadTest {
       script.await(script.createClient().getAsyncTable(tableName).load(file));
       assertThat(script.scanValues(tableName)).as(tableName).containsExactly("later");
     }
+  }
+
+  @Test
+  void includesLoadWithDelayedCommitInUndoSnapshot() {
+    NetworkRule commits =
+        network.delayMessages(
+            NetworkRule.matchRequests(ClusterMethods.COMMIT), Duration.ofMillis(800));
+    CompletableFuture<Void> load = script.table.load(createFile("loaded", "b"));
+    script.simulation.runUntil(() -> commits.getMatchCount() > 0, TIMEOUT);
+
+    script.await(script.admin.alterTable(TABLE, List.of(new TableChange.DropFamily(FAMILY))));
+    script.await(load);
+
+    commits.remove();
+    String snapshotName = script.await(script.admin.listSnapshots()).getFirst().name();
+    script.await(script.admin.cloneSnapshot(snapshotName, "clone"));
+    assertThat(script.scanValues("clone")).containsExactly("loaded");
   }
 
   @Test
