@@ -36,7 +36,7 @@ public final class Flusher {
   private final SpillSpace spillSpace;
   private int runningCount;
 
-  /** The calls of {@link #flushRegions} in progress. */
+  /** The requested flushes in progress. While there is one, no flush is throttled. */
   private int waiterCount;
 
   public Flusher(HostContext host, JobCommitter jobCommitter, SpillSpace spillSpace) {
@@ -61,8 +61,12 @@ public final class Flusher {
 
   /** As {@link #flushRange}. {@code listRegions} returns regions of one table, in key order. */
   public CompletableFuture<Void> flushRegions(Supplier<List<Region>> listRegions) {
+    return runAsWaiter(() -> flushWhenIdle(listRegions));
+  }
+
+  private CompletableFuture<Void> runAsWaiter(Supplier<CompletableFuture<Void>> flush) {
     waiterCount++;
-    return Futures.invoke(() -> flushWhenIdle(listRegions)).whenComplete((_, _) -> waiterCount--);
+    return Futures.invoke(flush).whenComplete((_, _) -> waiterCount--);
   }
 
   /**
@@ -75,7 +79,7 @@ public final class Flusher {
       return Futures.completedVoid();
     }
     return region.getLastFlush().isRunning()
-        ? region.getLastFlush().awaitEnd().thenCompose(_ -> flushRowsIn(region, range))
+        ? runAsWaiter(region.getLastFlush()::awaitEnd).thenCompose(_ -> flushRowsIn(region, range))
         : flushRegions(() -> List.of(region));
   }
 

@@ -89,6 +89,28 @@ class RangeDeleteTest {
     assertKeys("a", "y", "z");
   }
 
+  /** The automatic flush of 32 MiB takes 667 ms at its throttled rate. */
+  @Test
+  void endsThrottlingOfFlushThatItWaitsFor() {
+    script.simulation.runFor(Duration.ofSeconds(30));
+    CompletableFuture<Void> flushStart =
+        script.runAtFailpoint(owner, Failpoint.FLUSH_STARTED, () -> {});
+    var random = new Random(1);
+    var value = new byte[256 << 10];
+    for (int index = 0; !flushStart.isDone(); index++) {
+      random.nextBytes(value);
+      script.await(
+          script.table.mutate(RowMutation.create("c" + index).setCell(FAMILY, new byte[1], value)));
+    }
+    long startNanos = script.simulation.getNowNanos();
+
+    script.await(startDelete());
+
+    assertThat(Duration.ofNanos(script.simulation.getNowNanos() - startNanos))
+        .isLessThan(Duration.ofMillis(400));
+    assertKeys("a", "y");
+  }
+
   @ParameterizedTest
   @EnumSource
   void ignoresDelayedDuplicate(LayoutChange change) {
