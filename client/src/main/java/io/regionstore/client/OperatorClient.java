@@ -23,7 +23,7 @@ public interface OperatorClient extends RegionStoreClient {
     return (OperatorClient) client;
   }
 
-  /** Ends the retries of the rows in {@code writer}, and completes once each has an outcome. */
+  /** Ends the retries of the rows in {@code writer}, and completes once none can apply any more. */
   static CompletableFuture<Void> cancelAndFlush(BulkWriter writer) {
     return ((BufferedBulkWriter) writer).cancelAndFlush();
   }

@@ -13,6 +13,7 @@ import io.regionstore.rpc.CurrentCaller;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.StoreException;
+import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -206,6 +207,26 @@ class AbandonedCallTest extends SimulatedClientTest {
     writer.tryAdd(createMutation("row", "second"));
     await(writer.flushAsync());
     assertThat(callers.getFirst().isExpired(callers.getLast().startNanos())).isTrue();
+  }
+
+  @Test
+  void cancellationAwaitsExpiryOfAttemptWhoseConnectionHasBroken() {
+    await(putValue("row", "first"));
+    BulkWriter writer = table.newBulkWriter(1 << 20, _ -> {});
+    simulation
+        .getNetwork()
+        .delayMessages(NetworkRule.matchRequests(DataMethods.WRITE), Duration.ofSeconds(2))
+        .limitTo(1);
+    writer.tryAdd(createMutation("row", "cancelled"));
+    runForMillis(100);
+
+    CompletableFuture<Void> cancellation = OperatorClient.cancelAndFlush(writer);
+    simulation.getNetwork().breakConnections(firstServer.process.getAddress());
+    await(cancellation);
+    await(putValue("row", "later"));
+    runForMillis(3_000);
+
+    assertThat(cluster.listValues("row")).containsExactly("first", "cancelled", "later");
   }
 
   private void pauseProcess(SimulatedProcess process, long durationMillis) {

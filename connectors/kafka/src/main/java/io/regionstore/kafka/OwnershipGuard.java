@@ -2,49 +2,47 @@ package io.regionstore.kafka;
 
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells when a task may have lost its partitions without a revocation, so that its rows could
- * replace later ones of the next owner. Connect calls a running task many times per second. After a
- * longer interval, the consumer's session may have expired, and the task writes nothing until the
- * broker has confirmed its membership.
+ * replace later ones of the next owner. A worker that is paused, or reaches no broker, does not
+ * learn that its session has expired. So the task writes only under a lease, which starts when it
+ * asks the broker to confirm its membership.
  *
  * <p>Confined to the task's thread, except for {@link #isUnconfirmed}.
  */
 final class OwnershipGuard {
-  /** A broker's minimum session timeout of 6 s, less the default heartbeat interval. */
-  static final Duration MAX_CALL_INTERVAL = Duration.ofSeconds(3);
+  /** Below a broker's minimum session timeout of 6 s. A confirmation restarts that timeout. */
+  static final Duration LEASE_DURATION = Duration.ofSeconds(5);
+
+  /** Leaves the rest of the lease to the task's longest waits between two renewals. */
+  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
 
   /** Only the wall clock may count the suspend of a machine. */
-  private record Activity(long monotonicNanos, long wallMillis, boolean isConfirmed) {
-    boolean isConfirmedAt(long nowNanos, long nowMillis) {
-      return isConfirmed
-          && nowNanos - monotonicNanos < MAX_CALL_INTERVAL.toNanos()
-          && nowMillis - wallMillis < MAX_CALL_INTERVAL.toMillis();
+  private record ClockReading(long monotonicNanos, long wallMillis) {
+    boolean hasElapsed(Duration duration) {
+      return System.nanoTime() - monotonicNanos >= duration.toNanos()
+          || System.currentTimeMillis() - wallMillis >= duration.toMillis();
     }
   }
 
-  private volatile Activity lastActivity =
-      new Activity(System.nanoTime(), System.currentTimeMillis(), /* isConfirmed= */ true);
+  private volatile @Nullable ClockReading leaseStart;
 
   boolean isUnconfirmed() {
-    return !lastActivity.isConfirmedAt(System.nanoTime(), System.currentTimeMillis());
-  }
-
-  void recordActivity() {
-    long nowNanos = System.nanoTime();
-    long nowMillis = System.currentTimeMillis();
-    lastActivity =
-        new Activity(nowNanos, nowMillis, lastActivity.isConfirmedAt(nowNanos, nowMillis));
+    return !hasLeaseYoungerThan(LEASE_DURATION);
   }
 
   /** A confirmation counts from its start, since the process may be paused before its response. */
   void confirmIfNeeded(BooleanSupplier confirmation) {
-    recordActivity();
-    Activity start = lastActivity;
-    if (!start.isConfirmed && confirmation.getAsBoolean()) {
-      lastActivity = new Activity(start.monotonicNanos, start.wallMillis, /* isConfirmed= */ true);
-      recordActivity();
+    var start = new ClockReading(System.nanoTime(), System.currentTimeMillis());
+    if (!hasLeaseYoungerThan(RENEWAL_INTERVAL) && confirmation.getAsBoolean()) {
+      leaseStart = start;
     }
+  }
+
+  private boolean hasLeaseYoungerThan(Duration maxAge) {
+    ClockReading start = leaseStart;
+    return start != null && !start.hasElapsed(maxAge);
   }
 }

@@ -123,7 +123,6 @@ public final class RegionStoreSinkTask extends SinkTask {
       Map<TopicPartition, OffsetAndMetadata> deliveredOffsets) {
     Session session = requireNonNull(this.session);
     session.polls.cancelWakeUp();
-    session.ownership.recordActivity();
     session.buffer.awaitAcknowledgements(0, COMMIT_TIMEOUT);
     Map<TopicPartition, Long> pendingOffsets = findPendingOffsets();
     limitNextPoll();
@@ -212,7 +211,6 @@ public final class RegionStoreSinkTask extends SinkTask {
   /** Only {@link #put} resends rows, resumes partitions and rewinds them. */
   private void limitNextPoll() {
     Session session = requireNonNull(this.session);
-    session.ownership.recordActivity();
     session.polls.limitNextPoll(
         session.buffer.getSizeBytes() > 0
             || !Collections.disjoint(pausedPartitions, context.assignment())

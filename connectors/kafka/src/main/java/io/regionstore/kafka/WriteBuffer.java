@@ -171,13 +171,13 @@ final class WriteBuffer {
   }
 
   /**
-   * The rows of {@code partitions} are not sent again. Returns once their attempts have ended,
+   * The rows of {@code partitions} are not sent again. Returns once no attempt of them can apply,
    * since a late one would replace what the next owner writes with the same key and timestamp. That
    * cancels the other rows too, which {@link #handleFailures} then resends.
    */
   void revokePartitions(Collection<TopicPartition> partitions) {
     rows.forEach(row -> row.isRevoked |= partitions.contains(row.getPartition()));
-    if (rows.stream().anyMatch(row -> row.isRevoked && row.writeIndex >= completedWriteCount)) {
+    if (rows.stream().anyMatch(row -> row.isRevoked && !isAcknowledged(row))) {
       OperatorClient.cancelAndFlush(writer).join();
       completedWriteCount = startedWriteCount;
     }
@@ -212,6 +212,11 @@ final class WriteBuffer {
             || !failuresByWriteIndex.containsKey(rows.element().writeIndex))) {
       removeHead();
     }
+  }
+
+  private boolean isAcknowledged(PendingRow row) {
+    return row.writeIndex < completedWriteCount
+        && !failuresByWriteIndex.containsKey(row.writeIndex);
   }
 
   private boolean hasCompletedHead() {

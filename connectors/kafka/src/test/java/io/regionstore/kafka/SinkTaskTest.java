@@ -12,6 +12,7 @@ import io.regionstore.client.RowMutation;
 import io.regionstore.client.TableDefinition;
 import io.regionstore.launcher.ClusterOptions;
 import io.regionstore.launcher.LocalCluster;
+import io.regionstore.launcher.Signal;
 import io.regionstore.rpc.LocalPorts;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.MockConsumer;
@@ -30,6 +32,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.WakeupException;
 import org.apache.kafka.common.metrics.PluginMetrics;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -50,6 +53,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Calls a task as a worker does, against a real cluster. */
 class SinkTaskTest {
   private static final String NAME = "readings";
+  private static final String REGION_SERVER = "region-server-1";
   private static final TopicPartition PARTITION = new TopicPartition(NAME, 0);
   private static final long TIME_MILLIS = 1_799_222_400_000L;
 
@@ -403,7 +407,7 @@ class SinkTaskTest {
   @Test
   void keepsLaterRecordOfNextOwnerAfterPauseOfWorker() throws InterruptedException {
     startTaskWithConsumer();
-    Thread.sleep(OwnershipGuard.MAX_CALL_INTERVAL);
+    Thread.sleep(OwnershipGuard.LEASE_DURATION);
     workerConsumer.failure = new CommitFailedException();
     writeRowOfNextOwner("paused");
 
@@ -425,7 +429,7 @@ class SinkTaskTest {
     cluster.stop();
     try {
       task.put(List.of(createRecord(PARTITION, 1, "retried", TIME_MILLIS, 1)));
-      Thread.sleep(OwnershipGuard.MAX_CALL_INTERVAL);
+      Thread.sleep(OwnershipGuard.LEASE_DURATION);
     } finally {
       cluster.start(new ClusterOptions());
     }
@@ -441,7 +445,7 @@ class SinkTaskTest {
   @Test
   void resendsFailedRowWhileEveryPollHasNewRecords() throws InterruptedException {
     startTaskWithConsumer();
-    Thread.sleep(OwnershipGuard.MAX_CALL_INTERVAL);
+    Thread.sleep(OwnershipGuard.LEASE_DURATION);
     workerConsumer.failure = new RebalanceInProgressException();
     task.put(List.of(createRecord(PARTITION, 0, "steady-first", TIME_MILLIS, 1)));
     assertThat(getCommittableOffset(1)).isZero();
@@ -464,7 +468,7 @@ class SinkTaskTest {
   @Test
   void writesAfterPauseOnceBrokerHasConfirmedMembership() throws InterruptedException {
     startTaskWithConsumer();
-    Thread.sleep(OwnershipGuard.MAX_CALL_INTERVAL);
+    Thread.sleep(OwnershipGuard.LEASE_DURATION);
     workerConsumer.failure = new RebalanceInProgressException();
     task.put(List.of(createRecord(PARTITION, 4, "confirmed", TIME_MILLIS, 1)));
     assertThat(getCommittableOffset(5)).isEqualTo(4);
@@ -477,16 +481,64 @@ class SinkTaskTest {
   }
 
   @Test
-  @Tag("expected-failure")
   void keepsLaterRecordOfNextOwnerIfRunningWorkerReachesNoBroker() {
     startTaskWithConsumer();
+    task.put(List.of(createRecord(PARTITION, 0, "reachable", TIME_MILLIS, 1)));
+    pollUntilCommittable(1);
+    workerConsumer.failure = new TimeoutException();
+    // Connect goes on calling the task, and reports no revocation until it reaches a broker.
+    await()
+        .pollInSameThread()
+        .during(OwnershipGuard.LEASE_DURATION)
+        .untilAsserted(() -> task.put(List.of()));
     writeRowOfNextOwner("disconnected");
 
-    // Connect goes on calling the task, and reports no revocation until it reaches a broker.
-    task.put(List.of(createRecord(PARTITION, 0, "disconnected", TIME_MILLIS, 1)));
-    pollUntilCommittable(1);
+    task.put(List.of(createRecord(PARTITION, 1, "disconnected", TIME_MILLIS, 1)));
 
-    assertThat(getValues("disconnected")).containsExactly("1");
+    assertThat(getCommittableOffset(2)).isEqualTo(1);
+    task.close(assignedPartitions);
+    assertThat(getValues("disconnected")).containsExactly("2");
+  }
+
+  /** An attempt expires 5 s after it was sent, or later. */
+  @Test
+  void revocationAwaitsExpiryOfAttemptThatHasFailedBeforeIt() throws IOException {
+    var isSuspended = new AtomicBoolean();
+    var checkCount = new AtomicInteger();
+    try (var workerClient = RegionStoreClient.connect(cluster.createClientOptions())) {
+      var buffer =
+          new WriteBuffer(
+              OperatorClient.fromClient(workerClient),
+              NAME,
+              () -> {
+                if (isLastCheckBeforeSend()) {
+                  checkCount.incrementAndGet();
+                  return false;
+                }
+                return isSuspended.get();
+              });
+      workerClient.getTable(NAME).put("connected", Readings.FAMILY, "rpm", "1");
+      SinkRecord record = createRecord(PARTITION, 0, "broken", TIME_MILLIS, 1);
+      long startNanos = System.nanoTime();
+      cluster.signalProcess(REGION_SERVER, Signal.STOP);
+      try {
+        buffer.addRow(record, new RecordMapper(new SinkConfig(properties)).createMutation(record));
+        buffer.startFlush();
+        await().until(() -> checkCount.get() > 0);
+        isSuspended.set(true);
+        cluster.signalProcess(REGION_SERVER, Signal.KILL);
+        buffer.awaitAcknowledgements(0, Duration.ofMinutes(2));
+
+        buffer.revokePartitions(assignedPartitions);
+
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+            .isGreaterThan(Duration.ofSeconds(5));
+      } finally {
+        cluster.signalProcess(REGION_SERVER, Signal.KILL);
+        cluster.stop();
+        cluster.start(new ClusterOptions());
+      }
+    }
   }
 
   /** The cancellation is the sink's last check of its ownership. */
@@ -501,11 +553,7 @@ class SinkTaskTest {
               OperatorClient.fromClient(workerClient),
               NAME,
               () -> {
-                if (StackWalker.getInstance()
-                    .walk(
-                        frames ->
-                            frames.anyMatch(
-                                frame -> frame.getMethodName().equals("retainLiveOperations")))) {
+                if (isLastCheckBeforeSend()) {
                   isPaused.complete(null);
                   isResumed.join();
                 }
@@ -607,6 +655,13 @@ class SinkTaskTest {
             })
         .isInstanceOf(ConnectException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  private static boolean isLastCheckBeforeSend() {
+    return StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames.anyMatch(frame -> frame.getMethodName().equals("retainLiveOperations")));
   }
 
   private static void writeRowOfNextOwner(String vehicle) {

@@ -133,10 +133,21 @@ public final class BufferedBulkWriter implements BulkWriter {
 
   /**
    * As {@link #flushAsync}, but first ends the retries of the mutations that were added before this
-   * call. Those that are not acknowledged fail.
+   * call. Those that are not acknowledged fail. It succeeds only once their attempts with an
+   * unknown outcome have expired, so that none applies afterwards.
    */
+  @SuppressWarnings("UndefinedEquals") // The futures are compared by identity.
   public CompletableFuture<Void> cancelAndFlush() {
-    return scheduleFlush(/* cancelsRows= */ true);
+    var result = new CompletableFuture<Void>();
+    context.timedResults.add(result);
+    Futures.handleOutcome(result, (unused, failure) -> context.timedResults.remove(result));
+    Futures.forward(
+        scheduleFlush(/* cancelsRows= */ true)
+            .thenComposeAsync(
+                unused -> Futures.sleep(context.loop, sequencer.computeTimeToLastExpiry()),
+                context.loop),
+        result);
+    return result;
   }
 
   private CompletableFuture<Void> scheduleFlush(boolean cancelsRows) {

@@ -65,6 +65,15 @@ final class RowSequencer implements OutcomeListener {
     }
   }
 
+  /** Returns the time until no server starts an attempt of a write that has failed so far. */
+  Duration computeTimeToLastExpiry() {
+    long nowNanos = writer.getNowNanos();
+    return Duration.ofNanos(
+        expiryNanosByKey.values().stream()
+            .mapToLong(expiryNanos -> expiryNanos - nowNanos)
+            .reduce(0, Math::max));
+  }
+
   @Override
   public void handleOutcome(RowWrite write, @Nullable RegionStoreException failure) {
     if (failure == null) {
