@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,6 +115,19 @@ public final class ChangePage {
       entry.value.writeField(output);
     }
     return UnsafeByteOperations.unsafeWrap(output.getArray(), 0, output.getLength());
+  }
+
+  /** Lowers the end key so that the page has no change. Returns whether it had one. */
+  public boolean endBeforeFirstChange() {
+    Optional<Slice> firstKey =
+        entries.stream()
+            .map(Entry::changeKey)
+            .filter(this::coversChangeKey)
+            .min(Comparator.naturalOrder());
+    firstKey.ifPresent(
+        key ->
+            endBefore(ChangeKeys.createFirstKey(Bytes.getLong(key.getArray(), key.getOffset()))));
+    return firstKey.isPresent();
   }
 
   /** Lowers the end key to {@code changeKey}, but not below the start key. */

@@ -34,6 +34,7 @@ import io.regionstore.storage.MemtableChangeReader;
 import io.regionstore.storage.ReadContext;
 import io.regionstore.storage.WouldBlockException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +49,20 @@ public final class ChangeReadHandler {
 
   /** A query whose result needs the sources of {@code region}. */
   private record PendingRead(
-      ChangeResult.Builder result, Region region, ChangePage page, boolean isHeadVisible) {}
+      ChangeQuery query,
+      ChangeResult.Builder result,
+      Region region,
+      ChangePage page,
+      boolean isHeadVisible) {
+    boolean isSeek() {
+      return query.getMode() == ChangeQuery.Mode.SEEK_OLDEST;
+    }
+
+    /** The files' lowest position usually suffices for a seek, so its first page opens none. */
+    boolean needsFiles() {
+      return !isSeek() || !query.getCursor().getNextChangeKey().isEmpty();
+    }
+  }
 
   private final HostContext host;
   private final RequestRouter router;
@@ -94,6 +108,9 @@ public final class ChangeReadHandler {
     if (range.isEmpty()
         || query.getMode() == ChangeQuery.Mode.UNRECOGNIZED
         || (cursor.hasCopyKey() && !range.contains(cursor.getCopyKey()))
+        || (query.getMode() == ChangeQuery.Mode.SEEK_OLDEST
+            && !cursor.getNextChangeKey().isEmpty()
+            && !ChangeKeys.isValid(cursor.getNextChangeKey()))
         || (query.getMode() == ChangeQuery.Mode.READ
             && !isAtCopyStart(cursor)
             && !ChangeKeys.isValid(cursor.getNextChangeKey()))) {
@@ -156,7 +173,7 @@ public final class ChangeReadHandler {
       if (!isServed) {
         return router.rejectOrHoldRequest(trace, response.build(), response.getRejectionsList());
       }
-      completeReads(reads, context);
+      completeReads(reads, routes, context);
       CompletableFuture<Void> finalBarrier = barrier;
       if (mayBlock
           && results.getFirst().getIsCaughtUp()
@@ -227,8 +244,18 @@ public final class ChangeReadHandler {
       if (query.getMode() == ChangeQuery.Mode.SEEK_OLDEST) {
         long position =
             ChangeHistories.findStartPosition(history, schema, host.cluster().getClusterTimes());
-        next.setNextChangeKey(ChangeKeys.createFirstKey(position + 1));
-        result.setIsCaughtUp(true);
+        ByteString startKey =
+            Collections.max(
+                List.of(ChangeKeys.createFirstKey(position + 1), cursor.getNextChangeKey()),
+                KeyRange.KEY_ORDER);
+        var page =
+            new ChangePage(
+                range,
+                schema.getChangeStreamId(),
+                region.listMemtablesWithRows(),
+                startKey,
+                Collections.max(List.of(startKey, headKey), KeyRange.KEY_ORDER));
+        return Optional.of(new PendingRead(query, result, region, page, isHeadVisible));
       } else if (query.getMode() == ChangeQuery.Mode.SEEK_LATEST || isAtCopyStart(cursor)) {
         next.setNextChangeKey(headKey);
         result.setIsCaughtUp(isHeadVisible);
@@ -244,15 +271,16 @@ public final class ChangeReadHandler {
                 region.listMemtablesWithRows(),
                 cursor.getNextChangeKey(),
                 headKey);
-        return Optional.of(new PendingRead(result, region, page, isHeadVisible));
+        return Optional.of(new PendingRead(query, result, region, page, isHeadVisible));
       }
       return Optional.empty();
     }
 
-    private void completeReads(List<PendingRead> reads, ReadContext context) {
+    private void completeReads(
+        List<PendingRead> reads, RequestRouter.Routes routes, ReadContext context) {
       for (PendingRead read : reads) {
         ChangeHistory history = read.region.getRecord().getChangeHistory();
-        if (mayBlock) {
+        if (mayBlock && read.needsFiles()) {
           host.engine().getChangeStorage().readFiles(history.getFilesList(), read.page, context);
         } else {
           ChangeStorage.endBeforeFiles(history.getFilesList(), read.page);
@@ -262,6 +290,10 @@ public final class ChangeReadHandler {
       MemtableChangeReader.readMemtables(
           reads.stream().map(PendingRead::page).filter(ChangePage::hasKeys).toList(), context);
       for (PendingRead read : reads) {
+        if (read.isSeek()) {
+          completeSeek(read, routes.getSchema());
+          continue;
+        }
         ByteString endKey = read.page.getEndKey();
         read.result.getCursorBuilder().setNextChangeKey(endKey);
         read.result
@@ -270,6 +302,20 @@ public final class ChangeReadHandler {
                 read.isHeadVisible
                     && ChangeKeys.getPosition(endKey) > read.result.getHeadPosition());
       }
+    }
+
+    /**
+     * Passes the positions that have no change, since a merge can raise the expired position over
+     * them. The seek continues while its pages end among the changes of an earlier stream.
+     */
+    private static void completeSeek(PendingRead read, TableSchema schema) {
+      boolean hasChange = read.page.endBeforeFirstChange();
+      ByteString endKey = read.page.getEndKey();
+      read.result.getCursorBuilder().setNextChangeKey(endKey);
+      read.result.setIsCaughtUp(
+          hasChange
+              || ChangeKeys.getPosition(endKey)
+                  > Math.min(read.result.getHeadPosition(), schema.getChangeStreamStartMicros()));
     }
 
     /** Runs in the task that has read the changes up to the watermark, so no write lies between. */

@@ -26,6 +26,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code ChangeStreamWorkload} covers splits, merges, moves and faults. */
 class ChangeStreamTest {
@@ -156,38 +159,104 @@ class ChangeStreamTest {
     assertThat(readValues()).containsExactly("2");
   }
 
-  @Test
-  @Tag("expected-failure")
-  void keepsOldestTokenOfNewStreamInMergeWithRegionOfDiscardedStream() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsOldestTokenOfNewStreamInMergeWithRegionOfDiscardedStream(boolean isFlushed) {
+    setRetention(Duration.ofDays(1));
     script.splitAt("m");
+    script.moveRegion("z", script.findOtherServer(script.findOwner("a")));
+    // These stay in their memtable, and fill several pages.
+    for (int index = 0; index < 12; index++) {
+      script.put("z" + index, "x".repeat(500_000));
+    }
     script.put("a", "discarded");
-    script.await(script.admin.flushTable(TABLE));
-    for (Duration retention : List.of(Duration.ZERO, RETENTION)) {
-      script.await(
-          script.admin.alterTable(TABLE, List.of(new TableChange.SetChangeRetention(retention))));
+    script.await(script.table.deleteRange("a", "b"));
+    for (Duration retention : List.of(Duration.ZERO, Duration.ofDays(1))) {
+      setRetention(retention);
       script.simulation.runFor(Duration.ofSeconds(15));
     }
     script.put("z", "new");
+    if (isFlushed) {
+      script.await(script.admin.flushTable(TABLE));
+    }
     token = getOldestToken();
 
     mergeBothRegions();
+
+    assertThat(readValues()).containsExactly("new");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"none, 0", "memtable, 2", "file, 2", "range delete, 3"})
+  void keepsUnreadOldestTokenInMergeWithRegionWhoseChangesHaveExpired(
+      String firstSource, int expectedCount) {
+    script.splitAt("m");
+    script.put("a", "expired");
+    script.await(script.admin.flushTable(TABLE));
+    script.simulation.runFor(RETENTION.plusSeconds(15));
+    if (firstSource.equals("range delete")) {
+      script.await(script.table.deleteRange("x", "y"));
+    }
+    if (expectedCount > 0) {
+      script.put("z", "first");
+      if (firstSource.equals("file")) {
+        script.await(script.admin.flushTable(TABLE));
+      }
+      script.put("n", "second");
+    }
+    token = getOldestToken();
+
+    mergeBothRegions();
+    script.splitAt("t");
+
+    assertThat(readChanges()).hasSize(expectedCount);
+  }
+
+  @Test
+  void rejectsOldestTokenWhoseFirstChangeExpiresAfterMerge() {
+    script.splitAt("m");
+    script.put("z", "expired");
+    token = getOldestToken();
+
+    mergeBothRegions();
+    script.simulation.runFor(RETENTION.plusSeconds(15));
 
     assertExpired(token);
   }
 
   @Test
-  @Tag("expected-failure")
-  void keepsUnreadOldestTokenInMergeWithRegionWhoseChangesHaveExpired() {
+  void keepsCaughtUpAndLatestTokensInMergeWithRegionWhoseChangesHaveExpired() {
     script.splitAt("m");
     script.put("a", "expired");
-    script.await(script.admin.flushTable(TABLE));
-    script.simulation.runFor(RETENTION.plusSeconds(15));
+    script.simulation.runFor(RETENTION.dividedBy(2));
+    assertThat(readValues()).containsExactly("expired");
+    script.simulation.runFor(RETENTION.minusSeconds(10));
+    assertThat(countChangeFiles()).isZero();
+    ChangeToken latestToken = script.await(script.table.getLatestChangeToken(UNBOUNDED, UNBOUNDED));
+
+    mergeBothRegions();
     script.put("z", "new");
-    token = getOldestToken();
+
+    assertThat(readValues()).containsExactly("new");
+    token = latestToken;
+    assertThat(readValues()).containsExactly("new");
+  }
+
+  /** The idle region's watermark is up to 5 s behind the other region's last change. */
+  @Test
+  @Tag("expected-failure")
+  void keepsTokenOlderThanRetentionThatHasMissedNoChangeInMerge() {
+    script.splitAt("m");
+    script.moveRegion("z", script.findOtherServer(script.findOwner("a")));
+    script.put("a", "read");
+    assertThat(readValues()).containsExactly("read");
+    script.simulation.runFor(RETENTION.plusSeconds(15));
+    ChangeToken oldToken = token;
+    assertThat(readValues()).isEmpty();
 
     mergeBothRegions();
 
-    assertExpired(token);
+    assertExpired(oldToken);
   }
 
   @Test
