@@ -7,13 +7,23 @@ A model tester found this on real processes, also in 0.4.0. One data shard had a
 **Fix.** The copying process [verifies the block checksums](one-slow-disk-fails-backups.md), whatever the layout, and omits each shard in turn after a mismatch. If no alternative passes, the backup fails.
 After a mismatch in any read, the holders compare their shards with the checksums of the conversion, and one that differs counts as damaged and is rebuilt.
 
-**Cost.** A table with a block that is wrong in all copies cannot be backed up, as with a page that is corrupt in all of them. So the backup also fails if each replica is wrong in another block of one file.
+**Cost.** A table with a block that is wrong in all copies cannot be backed up, as with a page that is corrupt in all of them. So the backup also fails if each replica is wrong in another block of one file. The error then advises `table compact`, which reads around the wrong blocks (`DifferingReplicaTest#backsUpAfterCompactionIfReplicasDifferInSeparateBlocks`).
 
 **On real processes.** With the fix, none of 9,110 gets of the restored table failed.
 
 **Tests.** `DifferingReplicaTest#backsUpNoDifferingShard` and `#failsBackupIfAllReplicasDiffer`, and `ConversionTest#rebuildsDifferingShardAfterFailedDecoding`. The mutant is `backup-verifies-block-checksums`.
 
-## What remains
+## Copies that 0.4.0 has stored
 
-A client or server of 0.4.0 copies without the verification. `verify` only compares such a copy with its own checksum, and later backups in that location reuse it (`DifferingReplicaTest#replacesDifferingCopyThatReleasedVersionHasStored`).
-Replacing it was not tried. All backups of a location share one copy of a file, and the earlier manifests have the checksum of the wrong bytes, so by the code they would then not restore at all.
+A client or server of 0.4.0 copies without the verification. `verify` compared such a copy only with its own checksum, and later backups in that location reused it.
+
+**Fix.** Every verification of a stored copy also checks its blocks, so `verify` and `prune` report it, and `create` replaces it. The earlier manifests have the checksum of the wrong bytes.
+A store file never changes, so a reader accepts another copy in its place if that matches the checksum in its own name or record, and passes its block checksums. The earlier backups then restore with every row.
+
+**Rejected.** A restore does not fail on a wrong block, because the backup may be the only copy of the other blocks. Reads of that block fail. Accepting any copy with intact blocks would accept another store file of the same size.
+
+**Cost.** One more CRC32C pass in each read of a copy. Release 0.4.0 cannot restore the earlier backups of a replaced copy, and no release can while that copy's checksum record in object storage is missing. A task on a region server of 0.4.0 still verifies no blocks.
+
+**On real processes.** In a backup of 0.4.0, one bit was inverted, and the name and the manifest got the new checksum. Before the fix, `verify` passed, and no restore equalled the table. Now `verify` fails, and after the next `create` both backups restore equal to the table, the new one also with the client of 0.4.0.
+
+**Tests.** `DifferingReplicaTest#replacesDifferingCopyThatReleasedVersionHasStored`, `#reportsDifferingCopyUntilBackupHasReplacedItInEarlierBackups` and `#restoresNoDifferingCopyInPlaceOfIntactOne`. The mutants are `backup-verifies-stored-blocks` and `backup-replacement-is-intact`.

@@ -7,9 +7,11 @@ import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -39,13 +41,33 @@ final class BackupPruning extends BackupVerification {
                 useLock(
                     lock ->
                         io.runQuery(this::selectManifests)
-                            .thenCompose(manifests -> pruneBackups(manifests, lock))));
+                            .thenCompose(
+                                manifests ->
+                                    countRemovedBackups(manifests)
+                                        .thenCompose(
+                                            count -> pruneBackups(manifests, count, lock)))));
+  }
+
+  /**
+   * Ignores the backups that follow the job's first listing. The job may resume long after it, as
+   * after each return to a copy of the cluster.
+   */
+  private CompletableFuture<Integer> countRemovedBackups(
+      List<BackupStorage.StoredObject> manifests) {
+    int[] numbers =
+        manifests.stream()
+            .mapToInt(manifest -> BackupKeys.parseManifestNumber(manifest.key()).orElseThrow())
+            .toArray();
+    OptionalInt storedNumber = state.findReservedNumber();
+    int lastNumber = storedNumber.orElse(numbers[numbers.length - 1]);
+    int backupCount = (int) Arrays.stream(numbers).filter(number -> number <= lastNumber).count();
+    return (storedNumber.isPresent() ? Futures.completedVoid() : state.reserveNumber(lastNumber))
+        .thenApply(unused -> Math.max(0, backupCount - spec.getKeepCount()));
   }
 
   private CompletableFuture<Void> pruneBackups(
-      List<BackupStorage.StoredObject> manifests, BackupStorage.Lock lock) {
+      List<BackupStorage.StoredObject> manifests, int removedCount, BackupStorage.Lock lock) {
     newestManifestKey = manifests.get(manifests.size() - 1).key();
-    int removedCount = Math.max(0, manifests.size() - spec.getKeepCount());
     return loadManifests(manifests.subList(removedCount, manifests.size()))
         .thenCompose(unused -> verifyNewestBackup(/* isReadRequired= */ removedCount > 0))
         .thenCompose(unused -> io.runTask(() -> markerKeys.addAll(listDeletionMarkers())))

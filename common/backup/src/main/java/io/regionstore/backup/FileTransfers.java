@@ -139,10 +139,11 @@ public record FileTransfers(
     /** Passes an object's chunks to {@code consumer} in order, and verifies the object. */
     final CompletableFuture<Void> readObject(
         BackupObject object,
+        boolean requiresIntactBlocks,
         IntSupplier lengthSupplier,
         Function<byte[], CompletableFuture<Void>> consumer) {
       return io.useResource(
-          () -> new BackupFileReader(storage, object),
+          () -> new BackupFileReader(storage, object, requiresIntactBlocks),
           reader ->
               AsyncLoops.repeatWhile(
                   loop,
@@ -167,7 +168,11 @@ public record FileTransfers(
 
     @Override
     CompletableFuture<BackupTaskResult> transferFile() {
-      return readObject(object, () -> maxChunkLength, chunk -> awaitPermit(chunk.length))
+      return readObject(
+              object,
+              /* requiresIntactBlocks= */ true,
+              () -> maxChunkLength,
+              chunk -> awaitPermit(chunk.length))
           .thenApply(unused -> BackupTaskResult.getDefaultInstance());
     }
   }
@@ -238,7 +243,7 @@ public record FileTransfers(
         hasInvalidContent = true;
         throw new StoreException(
             ErrorCode.CORRUPTED,
-            "store file %s is corrupted: every copy in the cluster fails its block checksums"
+            "store file %s is corrupted: every copy in the cluster fails its block checksums. If the table is readable, 'table compact' replaces the file"
                 .formatted(Long.toUnsignedString(task.getFile().getFileId())));
       }
     }
@@ -303,7 +308,14 @@ public record FileTransfers(
               () ->
                   sendChunk(
                       new byte[(int) Math.min(cluster.getChunkLength(), startOffset - sentBytes)]))
-          .thenCompose(unused -> readObject(object, cluster::getChunkLength, this::sendChunk));
+          // A backup with a wrong block may be the only copy of the others.
+          .thenCompose(
+              unused ->
+                  readObject(
+                      object,
+                      /* requiresIntactBlocks= */ false,
+                      cluster::getChunkLength,
+                      this::sendChunk));
     }
 
     /** Completes when the window has capacity for another chunk. */

@@ -30,7 +30,7 @@ public interface JobState {
     return false;
   }
 
-  /** Stores the number of a new backup. */
+  /** Stores the number of a new backup, or of the newest one that a pruning counts. */
   default CompletableFuture<Void> reserveNumber(int number) {
     return Futures.completedVoid();
   }

@@ -29,6 +29,10 @@ record StoredCopy(
   }
 
   BackupObject toBackupObject(BackupFile file) {
-    return BackupObject.newBuilder().setKey(object.key()).setFile(file).build();
+    BackupObject.Builder result = BackupObject.newBuilder().setKey(object.key()).setFile(file);
+    if (checksum.orElse(file.getChecksum()) != file.getChecksum()) {
+      result.setReplacementChecksum(checksum.orElseThrow());
+    }
+    return result.build();
   }
 }

@@ -1,6 +1,8 @@
 package io.regionstore.faulttest.simulation.backup;
 
 import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
+import static java.nio.ByteOrder.BIG_ENDIAN;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,12 +26,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -156,6 +158,31 @@ class DifferingReplicaTest extends BackupFixture {
   }
 
   @Test
+  void backsUpAfterCompactionIfReplicasDifferInSeparateBlocks() throws IOException {
+    DiskPage last = listReplicas(findStoreFileId()).getLast();
+    changeStoreFileReplicasExcept(2);
+    DiskPage footerPage =
+        listPages(
+                page ->
+                    page.node().equals(last.node())
+                        && page.fileName().equals(last.fileName())
+                        && findFooterMagic(page) >= 0)
+            .getLast();
+    // The last byte of the summary block.
+    invertByte(footerPage, findFooterMagic(footerPage) - Long.BYTES - 1);
+
+    assertFailure(
+        script.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT),
+        ErrorCode.CORRUPTED,
+        "'table compact' replaces the file");
+    restartRegionServers();
+    script.await(script.admin.compactTable(TABLE));
+    createBackup();
+
+    assertThat(restoreAndScan(script)).isEqualTo(expectedValues);
+  }
+
+  @Test
   void backsUpNoDifferingShard() throws IOException {
     var source =
         new ScriptedCluster(new SimulatedCluster(new Simulation(1), ERASURE_CODING_SETTINGS, 10));
@@ -186,30 +213,89 @@ class DifferingReplicaTest extends BackupFixture {
 
   /** The location has what an interrupted backup of 0.4.0 has copied from a differing replica. */
   @Test
-  @Tag("expected-failure")
   void replacesDifferingCopyThatReleasedVersionHasStored() throws IOException {
     createBackup();
-    Files.delete(
-        listFiles("").stream()
-            .filter(path -> path.getFileName().toString().startsWith("manifest-"))
-            .findAny()
-            .orElseThrow());
-    Path copy = listFiles(".store").getFirst();
-    byte[] content = Files.readAllBytes(copy);
-    content[content.length / 2] ^= 1;
-    var checksum = new CRC32C();
-    checksum.update(content);
-    Files.delete(copy);
-    Files.write(
-        Path.of(
-            copy.toString()
-                .replaceFirst("\\w+\\.store$", "%08x.store".formatted(checksum.getValue()))),
-        content);
+    Files.delete(directory.resolve("manifest-000001"));
+    changeStoredCopy();
 
     assertThat(createBackup().number()).isOne();
 
+    assertThat(restoreAndScan(script)).isEqualTo(expectedValues);
+  }
+
+  @Test
+  void reportsDifferingCopyUntilBackupHasReplacedItInEarlierBackups() throws IOException {
+    createBackupWithDifferingCopy();
+    assertFailure(
+        script.admin.verifyBackups(directory, BackupOptions.DEFAULT),
+        ErrorCode.CORRUPTED,
+        "fails its block checksums");
+
+    createBackup();
+
+    BackupOptions first = BackupOptions.DEFAULT.withNumber(1);
+    script.await(script.admin.verifyBackups(directory, BackupOptions.DEFAULT));
+    script.await(script.admin.verifyBackups(directory, first));
+    script.await(script.admin.restoreBackup(directory, RESTORED, first));
+    assertThat(script.scanValues(RESTORED)).isEqualTo(expectedValues);
+  }
+
+  /** The backup may be the only copy of the other blocks. */
+  @Test
+  void restoresBackupWithDifferingCopy() throws IOException {
+    createBackupWithDifferingCopy();
+
     assertThatThrownBy(() -> restoreAndScan(script))
         .hasStackTraceContaining("the checksum or length of BlockHandle");
+  }
+
+  @Test
+  void restoresNoDifferingCopyInPlaceOfIntactOne() throws IOException {
+    createBackup();
+    changeStoredCopy();
+
+    assertFailure(
+        script.admin.restoreBackup(directory, RESTORED, BackupOptions.DEFAULT),
+        ErrorCode.CORRUPTED,
+        "is corrupt");
+  }
+
+  /** As release 0.4.0 does, which copies without the verification. */
+  private void createBackupWithDifferingCopy() throws IOException {
+    createBackup();
+    Path copy = listFiles(".store").getFirst();
+    int intactChecksum = computeChecksum(Files.readAllBytes(copy));
+    int wrongChecksum = changeStoredCopy();
+    Path path = directory.resolve("manifest-000001");
+    ByteBuffer manifest = ByteBuffer.wrap(Files.readAllBytes(path)).order(LITTLE_ENDIAN);
+    int trailerOffset = manifest.capacity() - Integer.BYTES;
+    int checksumOffset =
+        IntStream.range(0, trailerOffset)
+            .filter(offset -> manifest.getInt(offset) == intactChecksum)
+            .findFirst()
+            .orElseThrow();
+    manifest.putInt(checksumOffset, wrongChecksum).order(BIG_ENDIAN);
+    manifest.putInt(trailerOffset, computeChecksum(Arrays.copyOf(manifest.array(), trailerOffset)));
+    Files.write(path, manifest.array());
+  }
+
+  /** Inverts a bit of the first copy, and returns its new checksum, which its name has too. */
+  private int changeStoredCopy() throws IOException {
+    Path copy = listFiles(".store").getFirst();
+    byte[] content = Files.readAllBytes(copy);
+    content[content.length / 2] ^= 1;
+    int checksum = computeChecksum(content);
+    Files.delete(copy);
+    Files.write(
+        Path.of(copy.toString().replaceFirst("\\w+\\.store$", "%08x.store".formatted(checksum))),
+        content);
+    return checksum;
+  }
+
+  private static int computeChecksum(byte[] content) {
+    var checksum = new CRC32C();
+    checksum.update(content);
+    return (int) checksum.getValue();
   }
 
   /** A scan of a whole replica can outlast every timeout on a slow disk. */
@@ -288,6 +374,10 @@ class DifferingReplicaTest extends BackupFixture {
       }
     }
     return pages;
+  }
+
+  private static int findFooterMagic(DiskPage page) {
+    return new String(readPage(page), ISO_8859_1).lastIndexOf("RGNSTORE");
   }
 
   private static int findLoggedValue(DiskPage page) {

@@ -113,6 +113,27 @@ class SharedLocationTest extends BackupFixture {
     assertThat(restoreNewestBackup(standby)).containsExactly("later");
   }
 
+  /**
+   * A pruning also resumes after each return to a copy of the cluster in which it is unfinished.
+   */
+  @Test
+  void resumedPruningCountsNoLaterBackup() {
+    uploadBackup(script);
+    uploadBackup(script);
+    objectStore.disconnectAt(request -> request.startsWith("GET files"));
+    var pruning = script.admin.pruneBackups(LOCATION, 1, DEFAULT);
+    script.simulation.runUntil(objectStore::isDisconnected, Duration.ofMinutes(1));
+    uploadBackup(standby);
+    uploadBackup(standby);
+
+    objectStore.reconnect();
+    awaitSlowOperation(pruning);
+
+    assertThat(standby.await(standby.admin.verifyBackups(LOCATION, DEFAULT)))
+        .extracting(BackupInfo::number)
+        .containsExactly(2, 3, 4);
+  }
+
   /** The lock of a full store can return to a pruning, so this backup appears without taking it. */
   @Test
   void pruningKeepsBackupThatFollowedItsListing() {
