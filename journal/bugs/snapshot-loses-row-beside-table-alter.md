@@ -8,8 +8,21 @@
 
 **Fix.** `SnapshotAdmin` commits only if the families and their rules are those from before the flush. Otherwise it flushes and copies again. Backups take their snapshots there too. An undo snapshot is ordered with the other alterations of its table.
 
-**Rejected.** The earlier schema cannot be stored, because later files may have a family or retention version that it lacks. A lock against alterations would let a slow flush block them. Asking only whether the later schema destroys cells of the earlier one misses a family that was added and dropped in between.
+**Rejected.** The earlier schema cannot be stored, because later files may have a family or retention version that it lacks. An unlimited lock against alterations would let a flush that hangs block them. Asking only whether the later schema destroys cells of the earlier one misses a family that was added and dropped in between.
 
-**Cost.** One more flush for each alteration of the families during a snapshot. A snapshot does not end while they change faster than the table flushes. The next tester measured that on a small table: over 40 s at 36 alterations a second, and under 2 s with pauses of 100 ms. `SnapshotTest#endsWhileFamiliesKeepChanging` is the expected failure.
+**Cost.** One more flush if the families change during a snapshot.
 
 **Test.** `SnapshotTest#hasRowWhoseOldCellIsPurgedAfterItsRegionHasFlushed`, with the mutant `snapshot-same-families`.
+
+## The snapshot did not end while the families kept changing
+
+The next tester measured over 40 s at 36 alterations a second. Now a repeated attempt takes its turn among the changes of the table's schema. They wait for it for up to 5 s, and that time doubles with each attempt, so any finite flush fits in the end.
+On real processes with four altering threads, three snapshots took 8.7 s, over 10 s and over 10 s before the fix. With it they took 1.1 s, 0.4 s and 0.4 s, and the longest alteration 0.5 s.
+The tests are `SnapshotTest#endsWhileFamiliesKeepChanging`, `#endsIfFlushOutlastsFirstDelayOfAlterations` and `#altersTableWhileRepeatedFlushOfSnapshotHangs`.
+
+## A server that had yet to learn of the alteration
+
+Reading found that a snapshot could start between an alteration's commit and its arrival at a region server. That server flushed the old cell, and took the new one while it still served both. The snapshot's schema hid the old cell.
+Now the flush waits until every server has the master's map or is fenced. So an unresponsive server can delay a snapshot of any table until its fence, and fails it after 20 s.
+
+`SnapshotTest#hasRowWhoseOwnerHasYetToLearnOfDrop` withholds the map from the heartbeats, and failed without the fix. Merely delayed heartbeats did not show the loss, and it was not reproduced on real processes. The mutant is `snapshot-awaits-schema`.

@@ -158,7 +158,14 @@ final class ActiveMaster {
     replications = new ReplicationMonitor(store, monitor, tableAdmin, clock);
     snapshotAdmin =
         new SnapshotAdmin(
-            term, store, regionAdmin, snapshotWriter, clock, replications::checkRowsComplete);
+            term,
+            store,
+            monitor,
+            tableAdmin,
+            regionAdmin,
+            snapshotWriter,
+            clock,
+            replications::checkRowsComplete);
     snapshotLeases = new SnapshotLeases(term, store);
     backupAdmin = new BackupAdmin(term, store, snapshotAdmin, clock, fileService);
     backupJobs =

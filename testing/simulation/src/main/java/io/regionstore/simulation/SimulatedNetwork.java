@@ -1,9 +1,11 @@
 package io.regionstore.simulation;
 
 import io.regionstore.rpc.Address;
+import io.regionstore.rpc.RpcMethod;
 import io.regionstore.simulation.NetworkRule.Message;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,8 @@ public final class SimulatedNetwork {
   private final Set<Address> isolatedAddresses = new HashSet<>();
   private final List<NetworkRule> rules = new ArrayList<>();
   private final List<Runnable> healListeners = new ArrayList<>();
+  private final Map<Integer, UnaryOperator<?>> requestRewritersByMethodId = new HashMap<>();
+  private final Map<Integer, UnaryOperator<?>> replyRewritersByMethodId = new HashMap<>();
   private long latencyNanos = 50_000;
 
   SimulatedNetwork(Simulation simulation) {
@@ -119,6 +124,32 @@ public final class SimulatedNetwork {
    */
   public NetworkRule delayMessages(Predicate<Message> selector, Duration delay) {
     return addRule(new NetworkRule(selector, Optional.of(delay)));
+  }
+
+  /**
+   * Passes each request of {@code method} through {@code rewriter}, for example to remove a field
+   * that an earlier release lacks. It replaces the method's previous rewriter.
+   */
+  public <Q> void rewriteRequests(RpcMethod<Q, ?> method, UnaryOperator<Q> rewriter) {
+    requestRewritersByMethodId.put(method.id(), rewriter);
+  }
+
+  /** As {@link #rewriteRequests}, for the replies. */
+  public <R> void rewriteReplies(RpcMethod<?, R> method, UnaryOperator<R> rewriter) {
+    replyRewritersByMethodId.put(method.id(), rewriter);
+  }
+
+  <Q> Q rewriteRequest(RpcMethod<Q, ?> method, Q request) {
+    return applyRewriter(requestRewritersByMethodId.get(method.id()), request);
+  }
+
+  <R> R rewriteReply(RpcMethod<?, R> method, R reply) {
+    return applyRewriter(replyRewritersByMethodId.get(method.id()), reply);
+  }
+
+  @SuppressWarnings("unchecked") // The rewriter was registered for the method of the message.
+  private static <T> T applyRewriter(@Nullable UnaryOperator<?> rewriter, T message) {
+    return rewriter == null ? message : ((UnaryOperator<T>) rewriter).apply(message);
   }
 
   /** Resets every connection from or to {@code address}. Requests in flight may still arrive. */

@@ -87,8 +87,15 @@ final class SimulatedTransport implements Transport {
         new Endpoint(shardIndex, method.id()),
         input ->
             handler
-                .apply(method.requestCodec().decode(input))
-                .thenApply(response -> Connection.encode(method.responseCodec(), response)));
+                .apply(
+                    simulation
+                        .getNetwork()
+                        .rewriteRequest(method, method.requestCodec().decode(input)))
+                .thenApply(
+                    response ->
+                        Connection.encode(
+                            method.responseCodec(),
+                            simulation.getNetwork().rewriteReply(method, response))));
   }
 
   /** Returns the function from an encoded request to its encoded response. */

@@ -3,6 +3,7 @@ package io.regionstore.master.snapshot;
 import static io.regionstore.runtime.StoreException.checkArgument;
 
 import io.regionstore.master.clock.ClusterClock;
+import io.regionstore.master.membership.ServerMonitor;
 import io.regionstore.master.store.MetadataEdit;
 import io.regionstore.master.store.MetadataRows;
 import io.regionstore.master.store.MetadataState;
@@ -16,6 +17,7 @@ import io.regionstore.master.store.TableQuota;
 import io.regionstore.master.table.DroppedCreations;
 import io.regionstore.master.table.RegionAdmin;
 import io.regionstore.master.table.SchemaRules;
+import io.regionstore.master.table.TableAdmin;
 import io.regionstore.master.table.TableIds;
 import io.regionstore.master.table.UndoSnapshots;
 import io.regionstore.master.term.MasterTerm;
@@ -29,8 +31,10 @@ import io.regionstore.protocol.SnapshotPage;
 import io.regionstore.protocol.SnapshotSummary;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.runtime.TaskLimiter;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -38,9 +42,16 @@ import java.util.function.Consumer;
 
 /** Creates, lists, reads and drops snapshots on request. {@code TableCreator} clones them. */
 public final class SnapshotAdmin {
+  private static final Duration FIRST_ALTERATION_DELAY = Duration.ofSeconds(5);
+
+  /** {@code summary} is absent if the table's families have changed during the attempt. */
+  private record Attempt(long tableId, Optional<SnapshotSummary> summary) {}
+
   private final MetadataStore store;
   private final MetadataState state;
   private final SnapshotIndex snapshots;
+  private final ServerMonitor monitor;
+  private final TableAdmin tableAdmin;
   private final RegionAdmin regionAdmin;
   private final SnapshotWriter writer;
   private final ClusterClock clock;
@@ -56,6 +67,8 @@ public final class SnapshotAdmin {
   public SnapshotAdmin(
       MasterTerm term,
       MetadataStore store,
+      ServerMonitor monitor,
+      TableAdmin tableAdmin,
       RegionAdmin regionAdmin,
       SnapshotWriter writer,
       ClusterClock clock,
@@ -65,6 +78,8 @@ public final class SnapshotAdmin {
     this.store = store;
     this.state = store.getState();
     this.snapshots = state.getSnapshots();
+    this.monitor = monitor;
+    this.tableAdmin = tableAdmin;
     this.regionAdmin = regionAdmin;
     this.writer = writer;
     tableQuota = new TableQuota(term, state);
@@ -84,7 +99,7 @@ public final class SnapshotAdmin {
             earlier ->
                 earlier
                     .map(CompletableFuture::completedFuture)
-                    .orElseGet(() -> flushAndWrite(request, cause)));
+                    .orElseGet(() -> flushAndWrite(request, cause, Duration.ZERO)));
   }
 
   public CompletableFuture<SnapshotList> listSnapshots(ListSnapshotsRequest request) {
@@ -134,7 +149,34 @@ public final class SnapshotAdmin {
     }
   }
 
+  /**
+   * Starts again unless the families stay the same until the commit. Alterations wait for a
+   * repeated attempt, for a time that doubles with each one, so the snapshot ends, and a flush that
+   * hangs does not block them.
+   */
   private CompletableFuture<SnapshotSummary> flushAndWrite(
+      CreateSnapshotRequest request, SnapshotSummary.Cause cause, Duration maxAlterationDelay) {
+    CompletableFuture<Attempt> attempt =
+        maxAlterationDelay.isZero()
+            ? runAttempt(request, cause)
+            : tableAdmin.delayChangesDuring(
+                request.getTableName(), maxAlterationDelay, () -> runAttempt(request, cause));
+    return attempt.thenCompose(
+        ended ->
+            ended
+                .summary()
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(
+                    () ->
+                        flushAndWrite(
+                            request.toBuilder().setTableId(ended.tableId()).build(),
+                            cause,
+                            maxAlterationDelay.isZero()
+                                ? FIRST_ALTERATION_DELAY
+                                : maxAlterationDelay.multipliedBy(2))));
+  }
+
+  private CompletableFuture<Attempt> runAttempt(
       CreateSnapshotRequest request, SnapshotSummary.Cause cause) {
     return store
         .read(
@@ -149,21 +191,24 @@ public final class SnapshotAdmin {
         .thenCompose(schema -> flushAndCopy(request, cause, schema));
   }
 
-  /** Starts again unless the families are those of {@code schema} until the commit. */
-  private CompletableFuture<SnapshotSummary> flushAndCopy(
+  private CompletableFuture<Attempt> flushAndCopy(
       CreateSnapshotRequest request, SnapshotSummary.Cause cause, TableSchema schema) {
-    return regionAdmin
-        .flushRegions(schema.getTableId())
+    return awaitSchemaPropagated()
+        .thenCompose(_ -> regionAdmin.flushRegions(schema.getTableId()))
         .thenCompose(_ -> copyLimiter.submit(() -> copyWithinQuota(request, cause, schema)))
-        .thenCompose(
-            summary ->
-                summary
-                    .map(CompletableFuture::completedFuture)
-                    .orElseGet(
-                        () ->
-                            flushAndWrite(
-                                request.toBuilder().setTableId(schema.getTableId()).build(),
-                                cause)));
+        .thenApply(summary -> new Attempt(schema.getTableId(), summary));
+  }
+
+  /** A server with an earlier schema could flush a row in a state that precedes the alteration. */
+  private CompletableFuture<Void> awaitSchemaPropagated() {
+    return monitor
+        .awaitMapWithoutForcingFences()
+        .exceptionallyCompose(
+            failure ->
+                Futures.fail(
+                    ErrorCode.UNAVAILABLE,
+                    "a snapshot waits until every region server has the table's schema: "
+                        + Futures.unwrap(failure).getMessage()));
   }
 
   private CompletableFuture<Optional<SnapshotSummary>> copyWithinQuota(

@@ -27,11 +27,13 @@ import io.regionstore.protocol.TableRequest;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.runtime.EffectTracker;
 import io.regionstore.runtime.Futures;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Creates, clones, alters, drops and describes tables. */
 public final class TableAdmin {
@@ -93,6 +95,25 @@ public final class TableAdmin {
             tableName, () -> store.transact(edit -> putChangedSchema(tableName, change, edit)))
         .thenCompose(this::awaitVisible)
         .thenCompose(this::finishStreamStart);
+  }
+
+  /**
+   * Runs {@code action} after the earlier changes of a table's schema. Later ones wait until it has
+   * ended, or has run for {@code maxDelay}.
+   */
+  public <T> CompletableFuture<T> delayChangesDuring(
+      String tableName, Duration maxDelay, Supplier<CompletableFuture<T>> action) {
+    var outcome = new CompletableFuture<T>();
+    return changesByTableName
+        .submitTask(
+            tableName,
+            () -> {
+              Futures.handleOutcome(
+                  action.get(), outcome::complete, outcome::completeExceptionally);
+              return CompletableFuture.anyOf(
+                  outcome, Futures.sleep(store.getTerm().getLoop(), maxDelay));
+            })
+        .thenCompose(_ -> outcome);
   }
 
   private TableSchema putChangedSchema(

@@ -21,13 +21,14 @@ import io.regionstore.runtime.Failpoint;
 import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.SimulatedNetwork;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -146,22 +147,75 @@ class SnapshotTest {
   }
 
   @Test
-  @Tag("expected-failure")
+  void hasRowWhoseOwnerHasYetToLearnOfDrop() {
+    alterTable(new TableChange.AddFamily("old", Retention.KEEP_ALL));
+    script.await(script.table.put("a", "old", "q", "old"));
+    SimulatedNetwork network = script.simulation.getNetwork();
+    network.rewriteRequests(
+        ClusterMethods.HEARTBEAT, request -> request.toBuilder().clearMapUpdate().build());
+    var drop =
+        script.admin.alterTable(TABLE, List.of(new TableChange.DropFamily("old")), UndoMode.PURGE);
+    script.simulation.runFor(Duration.ofMillis(50));
+
+    var snapshot = script.createClient().getAsyncAdmin().createSnapshot(TABLE, SNAPSHOT);
+    script.simulation.runFor(Duration.ofMillis(200));
+    script.put("a", "new");
+    assertThat(script.await(script.table.get("a")).orElseThrow().getCells()).hasSize(2);
+    network.rewriteRequests(ClusterMethods.HEARTBEAT, request -> request);
+    script.await(CompletableFuture.allOf(drop, snapshot));
+
+    script.await(script.admin.cloneSnapshot(SNAPSHOT, CLONE));
+    assertThat(script.scanValues(CLONE)).containsExactly("new");
+  }
+
+  @Test
   void endsWhileFamiliesKeepChanging() {
     script
         .simulation
         .getNetwork()
         .delayMessages(
             NetworkRule.matchRequests(ClusterMethods.MAINTAIN_TABLE), Duration.ofMillis(200));
+
+    assertSnapshotEndsDuringAlterations(Duration.ofMillis(100));
+  }
+
+  @Test
+  void endsIfFlushOutlastsFirstDelayOfAlterations() {
+    prolongFlushes(Duration.ofSeconds(6));
+
+    assertSnapshotEndsDuringAlterations(Duration.ofMillis(300));
+  }
+
+  private void assertSnapshotEndsDuringAlterations(Duration interval) {
     var snapshot = script.createClient().getAsyncAdmin().createSnapshot(TABLE, SNAPSHOT);
+    var alterations = new ArrayList<CompletableFuture<?>>();
     for (int index = 0; index < 100; index++) {
-      var _ =
+      alterations.add(
           script.admin.alterTable(
-              TABLE, List.of(new TableChange.AddFamily("family" + index, Retention.KEEP_ALL)));
-      script.simulation.runFor(Duration.ofMillis(100));
+              TABLE, List.of(new TableChange.AddFamily("family" + index, Retention.KEEP_ALL))));
+      script.simulation.runFor(interval);
     }
 
+    assertThat(snapshot).isCompleted();
+    alterations.forEach(script::await);
+  }
+
+  @Test
+  void altersTableWhileRepeatedFlushOfSnapshotHangs() {
+    SimulatedNetwork network = script.simulation.getNetwork();
+    var flushes = NetworkRule.matchRequests(ClusterMethods.MAINTAIN_TABLE);
+    network.delayMessages(flushes, Duration.ofSeconds(1)).limitTo(1);
+    NetworkRule lostFlushes = network.dropMessages(flushes);
+    var snapshot = script.createClient().getAsyncAdmin().createSnapshot(TABLE, SNAPSHOT);
+    script.simulation.runFor(Duration.ofMillis(500));
+    alterTable(new TableChange.AddFamily("first", Retention.KEEP_ALL));
+    script.simulation.runFor(Duration.ofSeconds(1));
+
+    alterTable(new TableChange.AddFamily("second", Retention.KEEP_ALL));
+
+    assertThat(lostFlushes.getMatchCount()).isPositive();
     assertThat(snapshot).isNotDone();
+    lostFlushes.remove();
     script.await(snapshot);
   }
 
@@ -298,6 +352,25 @@ class SnapshotTest {
                 .mapToObj(index -> "%05d".formatted(index).getBytes(UTF_8))
                 .toList()));
     script.put("z", "value");
+  }
+
+  /**
+   * A delayed request would also hold up the heartbeats, so the replies confirm nothing instead.
+   */
+  private void prolongFlushes(Duration duration) {
+    var lastEndNanos = new AtomicLong(script.simulation.getNowNanos());
+    script
+        .simulation
+        .getNetwork()
+        .rewriteReplies(
+            ClusterMethods.MAINTAIN_TABLE,
+            reply -> {
+              if (script.simulation.getNowNanos() - lastEndNanos.get() < duration.toNanos()) {
+                return reply.getDefaultInstanceForType();
+              }
+              lastEndNanos.set(script.simulation.getNowNanos());
+              return reply;
+            });
   }
 
   private void alterTable(TableChange... changes) {
