@@ -137,6 +137,7 @@ public record ReplicationEndpoint(OperatorClient client, List<Address> seeds, St
                     ReplicaSource.newBuilder()
                         .setReplicationId(target.getReplicationId())
                         .addAllSeeds(formatSeeds())
+                        .setIsChained(schema.hasReplicaSource())
                         .setTableName(tableName)))
         .addAllSplitKeys(selectSplitKeys(regions.stream().map(RegionInfo::startKey).toList()))
         .build();

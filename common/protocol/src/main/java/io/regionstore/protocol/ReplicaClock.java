@@ -47,7 +47,9 @@ public record ReplicaClock(long nowMicros, long uptimeMicros) {
     boolean mayLackErasedCells =
         segment.getCopyGeneration() != source.getCopyGeneration()
             || (segment.getCopyGeneration() > 0 && segment.getCursor().hasCopyKey());
-    return mayLackErasedCells || segment.getSynchronizedTimeMicros() == 0
+    return mayLackErasedCells
+            || Replicas.lacksOriginProgress(segment, source)
+            || segment.getSynchronizedTimeMicros() == 0
         ? 0
         : Math.max(
             0, Math.min(nowMicros - computeLagMicros(segment), segment.getCompletePosition()));

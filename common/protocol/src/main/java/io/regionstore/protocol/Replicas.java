@@ -105,6 +105,20 @@ public final class Replicas {
         || progress.getFamilyId() > schema.getLastFamilyId();
   }
 
+  /** Returns whether the complete position of {@code segment} refers to its chain's first table. */
+  public static boolean isCertified(ReplicaSegmentOrBuilder segment) {
+    return segment.hasCertifiedPosition()
+        && segment.getCertifiedPosition() == segment.getCompletePosition();
+  }
+
+  /**
+   * Returns whether {@code segment} may have followed a replica without knowing that one's
+   * progress, because a server of release 0.4.0 has sent or applied its pages.
+   */
+  public static boolean lacksOriginProgress(ReplicaSegment segment, ReplicaSource source) {
+    return source.getIsChained() && !isCertified(segment);
+  }
+
   /** Returns a cursor that copies every row of {@code range}. */
   public static ChangeCursor createCopyCursor(KeyRange range) {
     return ChangeCursor.newBuilder()

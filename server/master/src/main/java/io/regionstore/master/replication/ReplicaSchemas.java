@@ -5,9 +5,14 @@ import static io.regionstore.runtime.StoreException.checkArgument;
 import io.regionstore.client.ClientOptions;
 import io.regionstore.master.table.SchemaRules;
 import io.regionstore.protocol.Limits;
+import io.regionstore.protocol.ReplicaSegment;
 import io.regionstore.protocol.ReplicaSource;
 import io.regionstore.protocol.ReplicaTarget;
+import io.regionstore.protocol.Replicas;
 import io.regionstore.protocol.TableSchema;
+import io.regionstore.protocol.TableSchemaOrBuilder;
+import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -95,6 +100,31 @@ final class ReplicaSchemas {
             .setReplicaSource(source);
     SchemaAdoption.adoptWholeSchema(schema, requested);
     return schema.build();
+  }
+
+  /**
+   * Names the cause and the remedy for a replica whose {@code segments} have no complete position.
+   */
+  static StoreException createIncompleteError(
+      TableSchemaOrBuilder schema, List<ReplicaSegment> segments) {
+    ReplicaSource source = schema.getReplicaSource();
+    String cause = "its copy or schema change has not ended";
+    String remedy = "wait until 'replication status' shows complete_until, or ";
+    if (segments.stream()
+        .anyMatch(
+            segment ->
+                !segment.getCursor().hasCopyKey()
+                    && Replicas.lacksOriginProgress(segment, source))) {
+      cause =
+          "its source is a replica too, whose progress region servers of 0.4.0 neither report nor check";
+      remedy = "upgrade the region servers of this cluster and of the source's, and " + remedy;
+    } else if (source.getIsChained()) {
+      cause += ", or its source is a replica without complete_until";
+    }
+    return new StoreException(
+        ErrorCode.INVALID_ARGUMENT,
+        "replica '%s' may lack rows of any age, because %s: %srun 'replication promote --allow-incomplete'"
+            .formatted(schema.getName(), cause, source.getIsStopped() ? "" : remedy));
   }
 
   private static void checkEndpoint(

@@ -140,10 +140,9 @@ public final class ReplicationAdmin {
 
   private long requireCompletePosition(TableSchema.Builder schema, boolean allowsIncomplete) {
     long position = monitor.findCompletePosition(schema.getTableId(), schema.getReplicaSource());
-    checkArgument(
-        allowsIncomplete || position > 0,
-        "the copy or the schema change of table '%s' has not ended, so it may lack rows of any age: wait, or pass --allow-incomplete"
-            .formatted(schema.getName()));
+    if (position == 0 && !allowsIncomplete) {
+      throw monitor.createIncompleteError(schema);
+    }
     return position;
   }
 }

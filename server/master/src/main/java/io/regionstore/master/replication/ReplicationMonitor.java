@@ -27,6 +27,7 @@ import io.regionstore.protocol.ReplicationStatus;
 import io.regionstore.protocol.ReplicationStatus.State;
 import io.regionstore.protocol.ReportReplicaRequest;
 import io.regionstore.protocol.TableSchema;
+import io.regionstore.protocol.TableSchemaOrBuilder;
 import io.regionstore.region.replication.SourceClients;
 import io.regionstore.rpc.CurrentCaller;
 import io.regionstore.runtime.ErrorCode;
@@ -243,11 +244,14 @@ public final class ReplicationMonitor {
 
   /** Throws {@code INVALID_ARGUMENT} if the table is a replica that may lack rows of any age. */
   public void checkRowsComplete(TableSchema schema) {
-    StoreException.checkArgument(
-        !schema.hasReplicaSource()
-            || findCompletePosition(schema.getTableId(), schema.getReplicaSource()) > 0,
-        "the copy or the schema change of replica '%s' has not ended, so a snapshot or backup may lack rows of any age: wait until 'replication status' shows complete_until, or run 'replication promote --allow-incomplete'"
-            .formatted(schema.getName()));
+    if (schema.hasReplicaSource()
+        && findCompletePosition(schema.getTableId(), schema.getReplicaSource()) == 0) {
+      throw createIncompleteError(schema);
+    }
+  }
+
+  StoreException createIncompleteError(TableSchemaOrBuilder schema) {
+    return ReplicaSchemas.createIncompleteError(schema, listSegments(schema.getTableId()));
   }
 
   /**

@@ -29,11 +29,15 @@ import java.util.stream.Stream;
 final class SchemaAdoption {
   private SchemaAdoption() {}
 
-  /** A master of release 0.4.0 adopts a version of {@code source} without its history. */
+  /**
+   * A master of release 0.4.0 adopts a version of {@code source} without its history, and does not
+   * record a chain.
+   */
   static boolean needsAdoption(ReplicaSource adopted, TableSchema source) {
     return adopted.getSchemaVersion() < source.getVersion()
         || (adopted.getSchemaVersion() == source.getVersion()
-            && adopted.getHistory().getRestartCount() < source.getRestartCount());
+            && (adopted.getHistory().getRestartCount() < source.getRestartCount()
+                || (source.hasReplicaSource() && !adopted.getIsChained())));
   }
 
   /** For a replica without rows. */
@@ -51,6 +55,9 @@ final class SchemaAdoption {
   static void adoptReachedSchema(
       TableSchema.Builder schema, TableSchema source, List<ReplicaSegment> segments) {
     adoptSettings(schema, source);
+    if (source.hasReplicaSource()) {
+      schema.getReplicaSourceBuilder().setIsChained(true);
+    }
     SchemaProgress progress = findSlowestProgress(segments);
     int ownVersion = schema.getRetiredRulesCount();
     // The replica may have erased cells that the source keeps, so it copies every row again.

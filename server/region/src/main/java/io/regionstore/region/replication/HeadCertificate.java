@@ -53,9 +53,11 @@ record HeadCertificate(
   void recordCompleteness(ReplicaSegment.Builder segment, OriginProgress progress) {
     long timeMicros = requestTime.nowMicros() - progress.getLagMicros();
     if (progress.getCompletePosition() > 0 && timeMicros > 0) {
+      long position =
+          Math.clamp(headPosition, 1, Math.min(progress.getCompletePosition(), timeMicros));
       segment
-          .setCompletePosition(
-              Math.clamp(headPosition, 1, Math.min(progress.getCompletePosition(), timeMicros)))
+          .setCompletePosition(position)
+          .setCertifiedPosition(position)
           .setSynchronizedTimeMicros(timeMicros)
           .setUptimeOffsetMicros(requestTime.nowMicros() - requestTime.uptimeMicros());
     }

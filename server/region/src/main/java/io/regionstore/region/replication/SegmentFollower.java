@@ -186,6 +186,7 @@ final class SegmentFollower {
     return !first.getCursor().hasCopyKey()
         && !second.getCursor().hasCopyKey()
         && first.getCopyGeneration() == second.getCopyGeneration()
+        && Replicas.isCertified(first) == Replicas.isCertified(second)
         && first.getSchemaProgress().equals(second.getSchemaProgress())
         && first.getCursor().getNextChangeKey().equals(second.getCursor().getNextChangeKey());
   }
@@ -197,12 +198,17 @@ final class SegmentFollower {
         Math.min(
             ReplicaClock.computeSynchronizedUptimeMicros(lower),
             ReplicaClock.computeSynchronizedUptimeMicros(upper));
-    return lower.toBuilder()
+    long completePosition = Math.min(lower.getCompletePosition(), upper.getCompletePosition());
+    ReplicaSegment.Builder joined = lower.toBuilder().clearCertifiedPosition();
+    if (Replicas.isCertified(lower)) {
+      joined.setCertifiedPosition(completePosition);
+    }
+    return joined
         .setCursor(lower.getCursor().toBuilder().setEndKey(upper.getCursor().getEndKey()))
         .setLocalPosition(Math.max(lower.getLocalPosition(), upper.getLocalPosition()))
         .setMinRetentionVersion(
             Math.min(lower.getMinRetentionVersion(), upper.getMinRetentionVersion()))
-        .setCompletePosition(Math.min(lower.getCompletePosition(), upper.getCompletePosition()))
+        .setCompletePosition(completePosition)
         .setSynchronizedTimeMicros(timeMicros)
         .setUptimeOffsetMicros(timeMicros - uptimeMicros)
         .build();
@@ -288,15 +294,20 @@ final class SegmentFollower {
             .filter(oldest -> !oldest.isReachedBy(next))
             .or(() -> certificate.filter(newest -> !newest.isReachedBy(next)));
     barrier.ifPresent(reached -> advanceSchemaProgress(next, reached.requirement()));
-    if (barrier.filter(SchemaBarrier::skipsEarlierWrites).isPresent()
+    if (page.schema().getMessage().hasReplicaSource() && !result.hasOriginProgress()) {
+      next.clearCompletePosition().clearCertifiedPosition();
+    } else if (next.getCompletePosition() == 0
+        || barrier.filter(SchemaBarrier::skipsEarlierWrites).isPresent()
         || (result.hasOriginProgress() && result.getOriginProgress().getCompletePosition() == 0)) {
-      next.clearCompletePosition();
+      next.clearCompletePosition().setCertifiedPosition(0);
     }
     // The master waits for these, to adopt a schema or to report the end of a copy.
     int adoptedVersion = schema.getReplicaSource().getSchemaVersion();
     if ((page.schema().getVersion() > adoptedVersion
             && !next.getSchemaProgress().equals(segment.getSchemaProgress()))
         || (segment.getCursor().hasCopyKey() && !next.getCursor().hasCopyKey())
+        || (schema.getReplicaSource().getIsChained()
+            && Replicas.isCertified(segment) != Replicas.isCertified(next))
         || (segment.getCompletePosition() == 0) != (next.getCompletePosition() == 0)) {
       replicator.requestCheckpoint(region);
     }
