@@ -4,7 +4,9 @@ import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.HeartbeatRequest;
 import io.regionstore.protocol.LifetimeExtension;
 import io.regionstore.protocol.LifetimeExtensions;
+import io.regionstore.protocol.PeerClocks;
 import io.regionstore.protocol.WallClockJumpDetector;
+import io.regionstore.runtime.BootClockReading;
 import java.util.List;
 import java.util.function.LongSupplier;
 
@@ -20,6 +22,9 @@ final class ClockReplica {
 
   /** Covers a master failover. Afterwards, only the writes that the lag would harm are refused. */
   private static final long VOTE_TIMEOUT_MICROS = 10_000_000;
+
+  /** The master reports a lag at its first witness, and a majority may still follow within this. */
+  private static final long MAJORITY_TIMEOUT_MICROS = 2_000_000;
 
   private final LongSupplier wallClockMicros;
   private final LongSupplier monotonicNanos;
@@ -65,7 +70,7 @@ final class ClockReplica {
     long jumpMicros =
         Math.max(
             jumpDetector.computeJumpMicros(wallMicros - nowMicros),
-            peerJumps.computeLagMicros(offsetMicros + reportedLagMicros));
+            computeUnreportedLagMicros(Long.MIN_VALUE, nowMicros));
     return new ClusterTimes(
         nowMicros + offsetMicros,
         nowMicros + erasureOffsetMicros,
@@ -76,20 +81,23 @@ final class ClockReplica {
         Math.max(reportedLagMicros + jumpMicros, Math.max(maxLagMicros, maxLatestLagMicros)));
   }
 
-  /** Records a file server's clock that was read since the monotonic time {@code sendNanos}. */
-  void recordPeerClock(String serverName, long peerMicros, long sendNanos) {
-    if (offsetMicros != NO_OFFSET) {
-      peerJumps.recordReading(
-          serverName,
-          peerMicros,
-          sendNanos / 1_000,
-          getMonotonicMicros(),
-          offsetMicros + reportedLagMicros);
-    }
+  /** Records a file server's clocks that were read since the monotonic time {@code sendNanos}. */
+  void recordPeerClock(
+      String serverName, long peerMicros, BootClockReading bootClock, long sendNanos) {
+    peerJumps.recordReading(
+        serverName,
+        new PeerClocks.Reading(peerMicros, bootClock, sendNanos / 1_000, getMonotonicMicros()));
   }
 
   boolean isAwaitingVote() {
-    return peerJumps.hasJumpSince(getMonotonicMicros() - VOTE_TIMEOUT_MICROS);
+    long nowMicros = getMonotonicMicros();
+    return peerJumps.computeLagMicros(nowMicros - MAJORITY_TIMEOUT_MICROS, nowMicros) > 0
+        || computeUnreportedLagMicros(nowMicros - VOTE_TIMEOUT_MICROS, nowMicros) > 0;
+  }
+
+  private long computeUnreportedLagMicros(long startMicros, long nowMicros) {
+    return ClusterTimes.filterForwardStep(
+        peerJumps.computeLagMicros(startMicros, nowMicros) - reportedLagMicros);
   }
 
   List<LifetimeExtension> getLifetimeExtensions() {
@@ -110,6 +118,7 @@ final class ClockReplica {
     long nowMicros = getMonotonicMicros();
     long receivedOffsetMicros = heartbeat.getClusterTimeMicros() - nowMicros;
     offsetMicros = Math.max(offsetMicros, receivedOffsetMicros);
+    peerJumps.setClusterOffset(offsetMicros, nowMicros);
     maxLagMicros = Math.min(maxLagMicros, heartbeat.getMaxClusterTimeLagMicros());
     maxLatestLagMicros = heartbeat.getMaxLatestTimeLagMicros();
     reportedLagMicros =
@@ -128,8 +137,7 @@ final class ClockReplica {
             || maxLagMicros > 0;
     peerJumps.recordVote(
         voteStartMicros,
-        name -> isConclusive && !heartbeat.getUnreadFileServerNamesList().contains(name),
-        offsetMicros + reportedLagMicros);
+        name -> isConclusive && !heartbeat.getUnreadFileServerNamesList().contains(name));
     // A master of 0.4.0 sends neither field, and the cells must keep their lifetimes under it.
     lifetimeExtensions =
         heartbeat.hasVoteStartMicros()

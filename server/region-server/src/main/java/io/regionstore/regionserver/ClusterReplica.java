@@ -13,6 +13,7 @@ import io.regionstore.protocol.MemtableUsage;
 import io.regionstore.protocol.RegionLocation;
 import io.regionstore.protocol.ShardHeartbeat;
 import io.regionstore.protocol.TableSchema;
+import io.regionstore.runtime.BootClockReading;
 import io.regionstore.runtime.Environment;
 import java.util.HashMap;
 import java.util.List;
@@ -72,8 +73,9 @@ final class ClusterReplica implements ClusterView {
     return schemasTerm == masterTerm ? schemas.mapVersion() : 0;
   }
 
-  void recordPeerClock(String serverName, long wallClockMicros, long sendNanos) {
-    clock.recordPeerClock(serverName, wallClockMicros, sendNanos);
+  void recordPeerClock(
+      String serverName, long wallClockMicros, BootClockReading bootClock, long sendNanos) {
+    clock.recordPeerClock(serverName, wallClockMicros, bootClock, sendNanos);
   }
 
   boolean hasMap() {

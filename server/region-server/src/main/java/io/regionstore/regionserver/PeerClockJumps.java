@@ -1,55 +1,34 @@
 package io.regionstore.regionserver;
 
-import io.regionstore.protocol.ClusterTimes;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Map;
+import io.regionstore.protocol.PeerClocks;
+import io.regionstore.protocol.PeerClocks.Lead;
+import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Detects the forward jumps of the file servers' wall clocks. A pause of this machine looks like
- * such a jump, so cluster time may be behind by it. It counts as that clock's error once later
- * readings refute a pause: those of the master's vote, or those of more file servers.
- *
- * <p>Each offset is a time minus this machine's monotonic clock.
+ * Derives the lag of cluster time from the leads of the file servers' clocks. A lead ends when
+ * cluster time follows it, or when later readings refute it: those of the master's vote or, unless
+ * it is proved, those of more file servers.
  */
 final class PeerClockJumps {
   /** One file server may have paused with this machine. */
   private static final int MIN_WITNESS_COUNT = 2;
 
-  private record Jump(long offsetMicros, long detectionMicros) {}
+  /** How long the step of one wall clock is a lag, so that a second one can confirm it. */
+  private static final long WALL_CLOCK_STEP_TIMEOUT_MICROS = 500_000;
 
-  /** An error is negative for a clock that is behind, so that its jumps count too. */
-  private final Map<String, Long> errorMicrosByName = new HashMap<>();
+  private final PeerClocks clocks = new PeerClocks();
+  private List<Lead> leads = List.of();
 
-  private final Map<String, Jump> jumpsByName = new HashMap<>();
+  void setClusterOffset(long offsetMicros, long nowMicros) {
+    clocks.setClusterOffset(offsetMicros, nowMicros);
+    leads = clocks.listLeads();
+  }
 
-  /** The send time of each clock's last reading, if that showed cluster time and no jump. */
-  private final Map<String, Long> witnessMicrosByName = new HashMap<>();
-
-  /**
-   * Records a clock that showed {@code peerMicros} between the monotonic times {@code sendMicros}
-   * and {@code nowMicros}.
-   */
-  void recordReading(
-      String name, long peerMicros, long sendMicros, long nowMicros, long clusterOffsetMicros) {
-    long minOffsetMicros = peerMicros - nowMicros;
-    long maxOffsetMicros = peerMicros - sendMicros;
-    long maxLeadMicros = maxOffsetMicros - clusterOffsetMicros;
-    errorMicrosByName.put(name, Math.min(errorMicrosByName.getOrDefault(name, 0L), maxLeadMicros));
-    witnessMicrosByName.remove(name);
-    Jump jump = jumpsByName.get(name);
-    if (computeLeadMicros(name, maxOffsetMicros, clusterOffsetMicros) == 0) {
-      jumpsByName.remove(name);
-      if (!ClusterTimes.isStep(maxLeadMicros)) {
-        witnessMicrosByName.put(name, sendMicros);
-        dismissJumps(entry -> isOutvoted(entry.getValue()), clusterOffsetMicros);
-      }
-    } else if (computeLeadMicros(name, minOffsetMicros, clusterOffsetMicros) > 0
-        && (jump == null
-            || ClusterTimes.filterForwardStep(minOffsetMicros - jump.offsetMicros()) > 0)) {
-      jumpsByName.put(name, new Jump(minOffsetMicros, nowMicros));
-    }
+  void recordReading(String name, PeerClocks.Reading reading) {
+    clocks.recordReading(name, reading);
+    leads = clocks.listLeads();
+    dismissLeads(this::isOutvoted);
   }
 
   /**
@@ -57,59 +36,39 @@ final class PeerClockJumps {
    *
    * @param isDecided tests whether the vote has decided on the clock of the named file server
    */
-  void recordVote(long startMicros, Predicate<String> isDecided, long clusterOffsetMicros) {
-    dismissJumps(
-        entry ->
-            startMicros >= entry.getValue().detectionMicros() && isDecided.test(entry.getKey()),
-        clusterOffsetMicros);
+  void recordVote(long startMicros, Predicate<String> isDecided) {
+    dismissLeads(lead -> startMicros >= lead.detectionMicros() && isDecided.test(lead.peerName()));
   }
 
-  private boolean isOutvoted(Jump jump) {
-    long witnessCount =
-        witnessMicrosByName.values().stream()
-            .filter(sendMicros -> sendMicros > jump.detectionMicros())
-            .count();
-    return witnessCount >= MIN_WITNESS_COUNT && witnessCount > jumpsByName.size();
+  private boolean isOutvoted(Lead lead) {
+    return lead.provedMicros() == 0
+        && clocks.countAgreeingPeers(lead.detectionMicros())
+            >= Math.max(MIN_WITNESS_COUNT, leads.size() + 1);
   }
 
-  /** Removes the jumps that cluster time has followed, and those that are errors. */
-  private void dismissJumps(Predicate<Map.Entry<String, Jump>> isError, long clusterOffsetMicros) {
-    if (jumpsByName.isEmpty()) {
-      return;
+  private void dismissLeads(Predicate<Lead> isError) {
+    if (!leads.isEmpty()) {
+      leads.stream().filter(isError).toList().forEach(clocks::dismissLead);
+      leads = clocks.listLeads();
     }
-    var dismissedNames = new ArrayList<String>();
-    for (Map.Entry<String, Jump> entry : jumpsByName.entrySet()) {
-      String name = entry.getKey();
-      long offsetMicros = entry.getValue().offsetMicros();
-      if (computeLeadMicros(name, offsetMicros, clusterOffsetMicros) == 0) {
-        dismissedNames.add(name);
-      } else if (isError.test(entry)) {
-        dismissedNames.add(name);
-        errorMicrosByName.put(name, offsetMicros - clusterOffsetMicros);
+  }
+
+  /** Returns the largest lag of the leads that have stepped since {@code startMicros}, or 0. */
+  long computeLagMicros(long startMicros, long nowMicros) {
+    long lagMicros = 0;
+    for (Lead lead : leads) {
+      if (lead.stepMicros() >= startMicros) {
+        lagMicros = Math.max(lagMicros, computeLagMicros(lead, nowMicros));
       }
     }
-    dismissedNames.forEach(jumpsByName::remove);
+    return lagMicros;
   }
 
-  /** Returns the size of the largest jump, or 0. */
-  long computeLagMicros(long clusterOffsetMicros) {
-    return jumpsByName.isEmpty()
-        ? 0
-        : jumpsByName.entrySet().stream()
-            .mapToLong(
-                entry ->
-                    computeLeadMicros(
-                        entry.getKey(), entry.getValue().offsetMicros(), clusterOffsetMicros))
-            .reduce(0, Math::max);
-  }
-
-  boolean hasJumpSince(long startMicros) {
-    return !jumpsByName.isEmpty()
-        && jumpsByName.values().stream().anyMatch(jump -> jump.detectionMicros() >= startMicros);
-  }
-
-  private long computeLeadMicros(String name, long offsetMicros, long clusterOffsetMicros) {
-    return ClusterTimes.filterForwardStep(
-        offsetMicros - clusterOffsetMicros - errorMicrosByName.getOrDefault(name, 0L));
+  /** If the file servers have paused too, only the correction of their wall clocks shows it. */
+  private long computeLagMicros(Lead lead, long nowMicros) {
+    boolean countsWallClock =
+        leads.size() >= MIN_WITNESS_COUNT
+            || lead.stepMicros() > nowMicros - WALL_CLOCK_STEP_TIMEOUT_MICROS;
+    return Math.max(lead.elapsedMicros(), countsWallClock ? lead.wallClockMicros() : 0);
   }
 }

@@ -17,6 +17,7 @@ import io.regionstore.fileservice.wire.NoContent;
 import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.fileservice.wire.WriterRequest;
 import io.regionstore.rpc.RpcMethod;
+import io.regionstore.runtime.BootClockReading;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
@@ -501,9 +502,16 @@ final class ReplicatedFileWriter implements FileWriter {
 
   private void reportClock(ReplicaStream replica, BarrierResponse response, long sendNanos) {
     if (response.hasWallClockMicros()) {
+      var bootClock =
+          new BootClockReading(
+              response.getBootId(),
+              response.getBootClockMicros(),
+              response.getSuspendMicros(),
+              response.getSlewMicros());
       directory
           .getClockListener()
-          .recordClock(replica.getServer().getName(), response.getWallClockMicros(), sendNanos);
+          .recordClock(
+              replica.getServer().getName(), response.getWallClockMicros(), bootClock, sendNanos);
     }
   }
 

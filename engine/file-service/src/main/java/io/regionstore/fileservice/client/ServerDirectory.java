@@ -20,6 +20,7 @@ import io.regionstore.fileservice.wire.NoContent;
 import io.regionstore.fileservice.wire.ServerRecord;
 import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.fileservice.wire.ShardLayout;
+import io.regionstore.runtime.BootClockReading;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.PeriodicTasks;
@@ -58,10 +59,11 @@ public final class ServerDirectory {
 
   private static final Duration MIN_URGENT_PROBE_INTERVAL = Duration.ofMillis(100);
 
-  /** Receives the wall clock in each response to a barrier, before the barrier completes. */
+  /** Receives the clocks in each response to a barrier, before the barrier completes. */
   public interface ClockListener {
-    /** The clock was read between the monotonic time {@code sendNanos} and this call. */
-    void recordClock(String serverName, long wallClockMicros, long sendNanos);
+    /** The clocks were read between the monotonic time {@code sendNanos} and this call. */
+    void recordClock(
+        String serverName, long wallClockMicros, BootClockReading bootClock, long sendNanos);
   }
 
   private final ProcessContext context;
@@ -73,7 +75,7 @@ public final class ServerDirectory {
   private final Queue<RemoteServer> probeOrder = new ArrayDeque<>();
   private final CompletableFuture<Void> discovery = new CompletableFuture<>();
   private CompletableFuture<Void> listing = Futures.completedVoid();
-  private ClockListener clockListener = (_, _, _) -> {};
+  private ClockListener clockListener = (_, _, _, _) -> {};
   private long pollCount;
   private long nextUrgentProbeNanos;
   private boolean hasLocalLogServer;

@@ -36,6 +36,7 @@ import io.regionstore.fileservice.wire.VerifyRequest;
 import io.regionstore.fileservice.wire.VerifyResponse;
 import io.regionstore.fileservice.wire.WriterRequest;
 import io.regionstore.rpc.RpcMethod;
+import io.regionstore.runtime.BootClockReading;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
@@ -218,8 +219,13 @@ final class ReplicaService {
 
   private CompletableFuture<BarrierResponse> confirmNotFenced(WriterRequest request) {
     getWriterReplica(request.getFileId(), request.getIncarnation()).checkWritable();
+    BootClockReading bootClock = context.environment().readBootClock();
     return completedFuture(
         BarrierResponse.newBuilder()
+            .setBootId(bootClock.bootId())
+            .setBootClockMicros(bootClock.timeMicros())
+            .setSuspendMicros(bootClock.suspendMicros())
+            .setSlewMicros(bootClock.slewMicros())
             .setWallClockMicros(context.environment().getWallClockMicros())
             .build());
   }

@@ -15,12 +15,13 @@ import io.regionstore.protocol.ClusterTimes;
 import io.regionstore.protocol.HeartbeatResponse;
 import io.regionstore.protocol.NodeIdentity;
 import io.regionstore.protocol.NodeRole;
+import io.regionstore.protocol.PeerClocks;
 import io.regionstore.rpc.Address;
+import io.regionstore.runtime.BootClockReading;
 import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -65,11 +66,15 @@ public final class ClockVoters {
   /** These readings include the hosts' suspends. */
   private final PauseDetector bootClockPauses = new PauseDetector();
 
+  private final PeerClocks peerClocks = new PeerClocks();
   private final Map<String, Sample> samplesByName = new HashMap<>();
   private final Map<String, Long> pollNanosByName = new HashMap<>();
 
   /** The processes whose last poll has succeeded. */
   private final Set<String> namesWithBootClock = new HashSet<>();
+
+  /** When a heartbeat last showed a pause of this machine. */
+  private long lastPauseNanos = Long.MIN_VALUE;
 
   private List<ServerRecord> addedRegionServers = List.of();
 
@@ -118,11 +123,18 @@ public final class ClockVoters {
             .setHostId(response.getHostId())
             .setWallClockMicros(response.getWallClockMicros())
             .build();
-    recordReading(server.getAddress(), reading, sendNanos);
+    long previousPauseMicros = heartbeatPauses.getPauseMicros(server.getName());
     heartbeatPauses.recordReading(
         server.getName(),
         server.getServerId(),
         ClockBounds.fromReading(response.getMonotonicClockMicros(), sendNanos, term.getNowNanos()));
+    if (heartbeatPauses.getPauseMicros(server.getName()) > previousPauseMicros) {
+      lastPauseNanos = term.getNowNanos();
+    }
+    // Only a poll proves a pause, so no vote may count this process as read before its next one.
+    if (pollNanosByName.getOrDefault(server.getName(), Long.MAX_VALUE) > lastPauseNanos) {
+      recordReading(server.getAddress(), reading, sendNanos);
+    }
   }
 
   /**
@@ -166,26 +178,37 @@ public final class ClockVoters {
   }
 
   /**
-   * Returns how far two hosts are ahead of {@code offsetMicros} by both their wall and monotonic
-   * clocks. The other hosts have then paused with this one, even if they are a majority.
+   * Sets the offset of cluster time, and dismisses the leads that the last readings refute. The
+   * hosts of a majority may have paused with this one, so a proved lead also needs its own host to
+   * show cluster time.
    */
-  long computePauseLagMicros(long offsetMicros) {
-    return listPauseLeadsMicros(offsetMicros).stream()
-        .sorted(Comparator.reverseOrder())
-        .skip(1)
-        .findFirst()
-        .orElse(0L);
+  void updateLeads(long offsetMicros, long voteStartMicros, boolean hasMajority) {
+    peerClocks.setClusterOffset(offsetMicros, term.getNowNanos() / 1_000);
+    for (PeerClocks.Lead lead : peerClocks.listLeads()) {
+      if (hasMajority
+          && voteStartMicros >= lead.detectionMicros()
+          && (lead.provedMicros() == 0 || isRefutedByOwnHost(lead, offsetMicros))) {
+        peerClocks.dismissLead(lead);
+      }
+    }
   }
 
-  /** Returns each responding host's lead, as far as its monotonic clock has measured a pause. */
-  private List<Long> listPauseLeadsMicros(long offsetMicros) {
-    Map<String, Long> pausesByHost = mapPausesByHost();
-    return mapRespondingOffsetsByHost().entrySet().stream()
-        .map(
-            host ->
-                Math.min(
-                    host.getValue() - offsetMicros, pausesByHost.getOrDefault(host.getKey(), 0L)))
-        .toList();
+  /** That host may have paused earlier for as long, so it completes no majority. */
+  private boolean isRefutedByOwnHost(PeerClocks.Lead lead, long offsetMicros) {
+    Map<String, Long> offsetsByHost = mapRespondingOffsetsByHost();
+    offsetsByHost.values().removeIf(micros -> ClusterTimes.isStep(micros - offsetMicros));
+    ClockVoter voter = state.findClockVoter(lead.peerName());
+    int hostCount = countHosts();
+    return voter == null
+        || (offsetsByHost.containsKey(getHost(voter))
+            && (offsetsByHost.size() == hostCount || 2 * (offsetsByHost.size() - 1) > hostCount));
+  }
+
+  /** Returns how far cluster time is behind by a pause of this machine that a host has proved. */
+  long computePauseLagMicros() {
+    return peerClocks.listLeads().stream()
+        .mapToLong(PeerClocks.Lead::provedMicros)
+        .reduce(0, Math::max);
   }
 
   private Map<String, Long> mapPausesByHost() {
@@ -228,17 +251,12 @@ public final class ClockVoters {
     return ClockBounds.computeMedian(listHostClocks());
   }
 
-  /**
-   * Returns how far most responding hosts are ahead of {@code offsetMicros}, or half of them by
-   * both their wall and monotonic clocks.
-   */
+  /** Returns how far most responding hosts are ahead of {@code offsetMicros}. */
   long computeRespondingLeadMicros(long offsetMicros) {
     ClockBounds median =
         ClockBounds.computeMedian(
             listHostClocks().stream().filter(ClockBounds::hasMinimum).toList());
-    return Math.max(
-        median.hasMinimum() ? median.minOffsetMicros() - offsetMicros : 0,
-        selectUpperMedian(listPauseLeadsMicros(offsetMicros)));
+    return median.hasMinimum() ? median.minOffsetMicros() - offsetMicros : 0;
   }
 
   /** Returns lower bounds on the offsets of the wall clocks. */
@@ -316,8 +334,14 @@ public final class ClockVoters {
     return selectFileServerNames(streamUnresponsiveVoters());
   }
 
-  List<String> listFileServerNames() {
-    return selectFileServerNames(state.getClockVoters().stream());
+  /** Returns the file servers that are unresponsive, or may have measured a pause. */
+  List<String> listUndecidedFileServerNames() {
+    Stream<ClockVoter> leadingVoters =
+        peerClocks.listLeads().stream()
+            .filter(lead -> lead.elapsedMicros() > 0)
+            .flatMap(lead -> Stream.ofNullable(state.findClockVoter(lead.peerName())));
+    return selectFileServerNames(
+        Stream.concat(streamUnresponsiveVoters(), leadingVoters).distinct());
   }
 
   private static List<String> selectFileServerNames(Stream<ClockVoter> voters) {
@@ -341,6 +365,7 @@ public final class ClockVoters {
     samplesByName.remove(processName);
     pollNanosByName.remove(processName);
     namesWithBootClock.remove(processName);
+    peerClocks.removePeer(processName);
     return store.transact(
         edit -> {
           ClockVoter voter = state.findClockVoter(processName);
@@ -393,6 +418,8 @@ public final class ClockVoters {
   private boolean isPollDue(ClockVoter voter) {
     Long pollNanos = pollNanosByName.get(voter.getName());
     return pollNanos == null
+        || pollNanos <= lastPauseNanos
+        || peerClocks.precedesLastStep(pollNanos / 1_000)
         || !isRecent(
             pollNanos,
             namesWithBootClock.contains(voter.getName())
@@ -433,6 +460,19 @@ public final class ClockVoters {
           term.getNowNanos());
     }
     if (reading.hasSuspendMicros()) {
+      var bootClock =
+          new BootClockReading(
+              reading.getBootId(),
+              reading.getBootClockMicros(),
+              reading.getSuspendMicros(),
+              reading.getSlewMicros());
+      peerClocks.recordReading(
+          voter.getName(),
+          new PeerClocks.Reading(
+              reading.getWallClockMicros(),
+              bootClock,
+              sendNanos / 1_000,
+              term.getNowNanos() / 1_000));
       bootClockPauses.recordReading(
           voter.getName(),
           reading.getBootId(),

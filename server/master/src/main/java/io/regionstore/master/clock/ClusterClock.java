@@ -99,7 +99,7 @@ public final class ClusterClock {
   /** The monotonic time that all readings of the last vote follow. */
   private long voteStartMicros;
 
-  /** The file servers whose clocks the last vote lacks, or all once the majority is lost. */
+  /** The file servers whose clocks the last vote lacks, or whose leads it has not refuted. */
   private List<String> unreadFileServerNames = List.of();
 
   /** As {@link #voteStartMicros}, for the last vote that has bounded the lag. */
@@ -529,10 +529,10 @@ public final class ClusterClock {
     OptionalLong startMicros = voters.findVoteStartMicros();
     if (startMicros.isPresent()) {
       voteStartMicros = startMicros.getAsLong();
-      // A host that was suspended or rebooted during a pause shows it only by its wall clock.
+      voters.updateLeads(offsetMicros, voteStartMicros, !ClusterTimes.isStep(maxLagMicros));
       unreadFileServerNames =
-          hasSynchronized() && ClusterTimes.isStep(maxLagMicros)
-              ? voters.listFileServerNames()
+          hasSynchronized()
+              ? voters.listUndecidedFileServerNames()
               : voters.listUnresponsiveFileServerNames();
       jumpDetector.recordVote(voteStartMicros);
       reportedLagMicros =
@@ -541,7 +541,7 @@ public final class ClusterClock {
                   ClusterTimes.isStep(maxLagMicros)
                       ? voters.computeRespondingLeadMicros(offsetMicros)
                       : 0,
-                  voters.computePauseLagMicros(offsetMicros)));
+                  voters.computePauseLagMicros()));
     }
   }
 

@@ -194,21 +194,77 @@ class PausedHostTest extends ClockScenario {
   }
 
   @Test
-  @Tag("expected-failure")
   void stepOfOneClockStopsNoPutWithoutMasterWhileFileServerIsDown() {
+    Node fileServer = stopAllButTwoFileServers();
+    killMasters();
+
+    fileServer.setClockOffset(Duration.ofHours(2));
+
+    assertRequestsAreServed();
+  }
+
+  @Test
+  void slewOfOneClockStopsNoRequestWithoutMajority() {
+    Node fileServer = loseClockMajority();
+    Duration slew = Duration.ofMillis(50);
+
+    for (int index = 1; index <= 60; index++) {
+      fileServer.setClockOffset(slew.multipliedBy(index));
+      fileServer.getBootClock().addRunningTime(slew);
+      fileServer.getBootClock().addSlew(slew);
+      assertRequestsAreServed();
+    }
+  }
+
+  @Test
+  void fastClockStopsNoRestartedRegionServerWithoutMajority() {
+    loseClockMajority().setClockOffset(Duration.ofHours(2));
+    assertRequestsAreServed();
+
+    for (Node server : script.cluster.getNodes(Role.REGION_SERVER)) {
+      if (server.getProcess().isAlive()) {
+        server.getProcess().kill();
+        server.start();
+      }
+    }
+    script.simulation.runFor(Duration.ofSeconds(8));
+
+    assertRequestsAreServed();
+  }
+
+  /** The other hosts observe the same as after their own pause during that reboot. */
+  @Test
+  @Tag("expected-failure")
+  void rebootWithFastClockStopsPutsWithoutMajority() {
+    Node fileServer = loseClockMajority();
+
+    fileServer.losePower();
+    fileServer.setClockOffset(Duration.ofHours(2));
+    fileServer.start();
+    var put = script.table.put("row", FAMILY, "q", "later");
+    script.simulation.runFor(Duration.ofSeconds(25));
+
+    assertThat(put).isNotCompleted();
+    fileServer.setClockOffset(Duration.ZERO);
+    script.await(put);
+  }
+
+  /** Returns a file server whose clock the majority needs. */
+  private Node loseClockMajority() {
+    stopStandby();
+    addHostsUntilServersAreHalf().forEach(node -> node.getProcess().kill());
+    return stopAllButTwoFileServers();
+  }
+
+  /** Returns one of the two. */
+  private Node stopAllButTwoFileServers() {
     setRetention(SHORT_AGE_LIMIT);
     script.put("row", "value");
     List<Node> fileServers = script.cluster.getNodes(Role.FILE_SERVER);
     fileServers.stream().skip(2).forEach(node -> node.getProcess().kill());
     script.simulation.runFor(Duration.ofSeconds(5));
     assertRequestsAreServed();
-    killMasters();
-
-    fileServers.getFirst().setClockOffset(Duration.ofHours(2));
-    var put = script.table.put("row", FAMILY, "q", "later");
-    script.simulation.runFor(Duration.ofSeconds(20));
-
-    assertThat(put).isNotCompleted();
+    return fileServers.getFirst();
   }
 
   @ParameterizedTest
@@ -267,8 +323,7 @@ class PausedHostTest extends ClockScenario {
   }
 
   @Test
-  @Tag("expected-failure")
-  void putExpiresEarlyIfFastClocksAreCorrectedDuringPause() {
+  void correctionOfFastClocksHidesNoPause() {
     setRetention(SHORT_AGE_LIMIT);
     List<Node> fileServers = script.cluster.getNodes(Role.FILE_SERVER);
     fileServers.stream().skip(1).forEach(node -> node.setClockOffset(Duration.ofHours(1)));
@@ -281,25 +336,88 @@ class PausedHostTest extends ClockScenario {
     pauseMachines(pausedNodes);
     fileServers.stream().skip(1).forEach(node -> node.setClockOffset(Duration.ZERO));
 
-    script.put("row", "value");
-    startCluster(Duration.ZERO);
-
-    assertThat(script.get("row")).isEmpty();
+    assertPutKeepsItsLifetime();
   }
 
   @Test
-  @Tag("expected-failure")
-  void putExpiresEarlyAfterPauseOfMasterBesideSlowClock() {
+  void slowClockHidesNoPauseOfMaster() {
     List<Node> fileServers = script.cluster.getNodes(Role.FILE_SERVER);
     fileServers.stream().skip(2).forEach(node -> node.setClockOffset(Duration.ofHours(-1)));
     startPause(Pause.WITH_MASTERS_AND_FILE_SERVER);
-    script.put("other", "value");
     script.simulation.runFor(Duration.ofSeconds(8));
+
+    assertPutKeepsItsLifetime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneRunningFileServerProvesPauseOfAllOtherHosts(boolean hasMaster) {
+    setRetention(SHORT_AGE_LIMIT);
+    List<Node> fileServers = script.cluster.getNodes(Role.FILE_SERVER);
+    fileServers.stream().skip(3).forEach(node -> node.getProcess().kill());
+    script.simulation.runFor(Duration.ofSeconds(5));
+    script.put("other", "value");
+    if (!hasMaster) {
+      killMasters();
+    }
+    pauseMachines(listLiveNodesExcept(fileServers.getFirst()));
+    script.simulation.runFor(Duration.ofSeconds(3));
+
+    assertPutKeepsItsLifetime();
+  }
+
+  /** The proof of a pause is not stored, and most clocks show the same wrong time. */
+  @Test
+  @Tag("expected-failure")
+  void putExpiresEarlyIfMasterRestartsAfterPauseOfMostHosts() {
+    setRetention(SHORT_AGE_LIMIT);
+    Node master = stopStandby();
+    script.put("other", "value");
+    pauseMachines(listLiveNodesExcept(script.cluster.getNodes(Role.FILE_SERVER).getFirst()));
+    restartMaster(master);
 
     script.put("row", "value");
     stepClocks(Duration.ZERO);
 
     assertThat(script.get("row")).isEmpty();
+  }
+
+  @Test
+  void regionServerProvesPauseOfAllOtherHosts() {
+    setRetention(SHORT_AGE_LIMIT);
+    script.put("other", "value");
+    pauseMachines(listLiveNodesExcept(script.cluster.getNodes(Role.REGION_SERVER).getFirst()));
+    script.simulation.runFor(Duration.ofSeconds(3));
+
+    assertPutKeepsItsLifetime();
+  }
+
+  @Test
+  void jumpOfAllClocksOfOneHostStopsNoRequestAfterCorrectionOfItsWallClock() {
+    setRetention(SHORT_AGE_LIMIT);
+    Node fileServer = script.cluster.getNodes(Role.FILE_SERVER).getFirst();
+    fileServer.getBootClock().addRunningTime(PAUSE);
+    fileServer.setClockOffset(PAUSE);
+    script.simulation.runFor(Duration.ofSeconds(3));
+
+    stepClocks(Duration.ZERO);
+
+    assertRequestsAreServed();
+    assertThat(script.await(script.admin.getClockStatus()).isConfirmed()).isTrue();
+  }
+
+  private List<Node> listLiveNodesExcept(Node excludedNode) {
+    return script.cluster.getNodes().stream()
+        .filter(node -> node.getProcess().isAlive() && !node.equals(excludedNode))
+        .toList();
+  }
+
+  private void assertPutKeepsItsLifetime() {
+    CompletableFuture<Void> put = script.table.put("row", FAMILY, "q", "value");
+    endPause();
+
+    script.await(put);
+    assertThat(script.get("row")).contains("value");
   }
 
   @Test
