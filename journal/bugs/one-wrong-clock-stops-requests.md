@@ -7,7 +7,7 @@ An independent model tester found two regressions of [the check for a paused mac
 | No master runs, and one file server's clock steps, slews, or is ahead at its first reading | All writes stopped for 10 s, again for each second of a slew. Puts and gets under an age limit stopped until a master returned | Any one clock's jump was a lag, and only a vote ended it |
 | One of three hosts is 2 hours ahead, and another goes down | Puts and gets under an age limit stopped until that host returned | Half of the responding hosts sufficed to report a lag, by their wall clocks alone |
 
-## Fix
+## First fix
 
 A pause of the region server moves the clocks of all running file servers alike. So a jump is that clock's error once at least two others, and more than have jumped, show cluster time in barriers that were sent after its detection (`PeerClockJumps`).
 One such clock is not enough, because a file server often shares the region server's machine.
@@ -19,14 +19,25 @@ A mutation that needs neither a timestamp nor a position in a change stream is n
 
 On real processes, the longest gap of any request was 0.2 s in one run each of a constant error, a step and a slew of 8% without a master, and of the dead host.
 
-## Cost
+That fix let two paused file servers outvote a running one. It also left one wrong clock beside a dead file server, which the next tester showed on real processes: three hosts, one down, and another's clock stepped, slewed by 8%, or ahead at a restart of the region server.
 
-If the region server pauses with two of its log's file servers, the third no longer ends that known issue.
-A tester's random checker lost one put and read one expired cell in such a pause, with a seed that had passed before this fix. The cause was not traced. Accepting the two file servers' readings only while no heartbeat arrives would narrow it, for one vote's delay after each jump. That was not tried.
+## Second fix
 
-A jump still counts while only one other replica contradicts it and no master can decide, because the server observes the same after a pause together with that replica. That takes a clock that jumps or is ahead at its first reading, a file server that is down or wrong too, and no vote with a majority.
-A monotonic clock in the barrier's response could tell most such steps from a pause. That was not tried.
+The barrier's response now has the [boot clock](wrong-clock-beside-pause-backdates-puts.md#fix), which a step leaves unchanged, and its slew. A master without a majority applies the same rule, so it can explain a clock that is ahead at a region server's first reading.
 
-Tests: `PausedHostTest#stepsOfOneClockStopNoRequestWithoutMaster`, `#fastClockStopsNoRequestWhileHalfOfRespondingHostsHaveIt`, `#putWithTimestampAwaitsNoVoteAfterPause`, and `ClockReplicaTest`. `PausedHostTest#stepOfOneClockStopsNoPutWithoutMasterWhileFileServerIsDown` is the expected failure.
+The longest gap between puts under an age limit, in one run each on real processes, with one of three hosts down:
 
-The next tester showed that remainder on real processes, also while the master ran: three hosts, one down, and another's clock stepped, slewed by 8%, or ahead at a restart of the region server. It is a regression, because the code before the barrier's clocks served with gaps of 0.1 s. The slew stopped writes for 10 s of every 12. The master could tell these from a pause by that host's boot clock, which was not tried.
+| another host's clock | before | after |
+| --- | --- | --- |
+| Steps by 2 hours | all 15 s of the run | 0.7 s |
+| Slews by 8% | 32.5 s, until the end of the run | 0.6 s |
+| Is 2 hours ahead at a restart of the region server | all 15 s of the run | 0.1 s |
+
+A step of one wall clock still counts for up to 0.5 s. If all machines pause and only the file servers' clocks are set at the resume, the barrier's quorum may show just one of those steps.
+
+## What remains
+
+With one of three hosts down, another may reboot or resume from a suspend with a clock that is ahead. The third observes the same after its own pause during that time, so it refuses what the lag could change.
+It also refuses while its own clock is slewed back, because cluster time is then really behind. The code before the barrier's clocks served in both cases, and backdated the puts if the time was behind.
+
+Tests in `PausedHostTest`: `stepsOfOneClockStopNoRequestWithoutMaster`, `fastClockStopsNoRequestWhileHalfOfRespondingHostsHaveIt`, `putWithTimestampAwaitsNoVoteAfterPause`, `stepOfOneClockStopsNoPutWithoutMasterWhileFileServerIsDown`, `slewOfOneClockStopsNoRequestWithoutMajority`, `fastClockStopsNoRestartedRegionServerWithoutMajority`, and the expected failure `rebootWithFastClockStopsPutsWithoutMajority`. Also `ClockReplicaTest`.

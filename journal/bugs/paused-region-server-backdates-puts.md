@@ -31,6 +31,8 @@ Two rules of the master had to follow, or its vote would have dismissed the evid
 
 On real processes, none of 2,440 puts was missing after four pauses of two servers. The random checker found no backdated or missing put with the earlier seed, but [a late expiry](master-pause-during-suspend-extends-lifetimes.md), and nothing after that fix.
 
+The rule for the readings has since been [replaced by one on boot clocks](wrong-clock-beside-pause-backdates-puts.md).
+
 ## Cost
 
 Each write waits for one more round trip to the file servers, which concurrent requests share.
@@ -46,7 +48,7 @@ A file server's clock that jumps ahead stops the writes of its logs until the ne
 
 ## What remains
 
-If two of the log's three file servers pause too, the server and its quorum observe the same as without a pause. The third cannot end that, because [one wrong clock](one-wrong-clock-stops-requests.md) looks the same.
+If two of the log's three file servers pause too, the server and its quorum observe the same as without a pause. The third [proves the pause](wrong-clock-beside-pause-backdates-puts.md) with its first response, and the requests before it are exposed.
 Waiting for all three would stop writes whenever one file server is slow or down. File servers of 0.4.0 report no clock, and region servers of 0.4.0 read none, so a rolling upgrade is exposed until both roles have the new build.
 
 Tests in `PausedHostTest`: `putKeepsItsLifetimeAfterPause`, `requestsUseNoExpiredCellAfterPause`, `pausedRegionServersBackdateNoPut`, and the expected failure `putExpiresEarlyAfterPauseTogetherWithLogReplicas`.

@@ -6,7 +6,7 @@ All three file servers [showed the pause](paused-region-server-backdates-puts.md
 
 A heartbeat now names the file servers that its vote lacks (`unread_file_server_names`), and their jumps stay. The field is optional, and empty while all respond.
 The first version required no majority, so that one wrong clock beside one dead host would [stop no request](one-wrong-clock-stops-requests.md). The tester's random checker then lost puts on real processes: only the paused host and a suspended one responded, and no monotonic clock had measured the pause.
-So a term that has lost its majority names all file servers. An error that a region server has already accepted still stops nothing.
+So a term that has lost its majority also names the file servers whose boot or wall clocks have measured a suspend or a reboot that cluster time lacks. An error that a region server has already accepted still stops nothing.
 
 With the fix, none of 236 puts was missing on real processes.
 

@@ -1,12 +1,47 @@
 # A wrong clock beside a paused machine backdates puts
 
-**Found by** an independent model tester of the pause fixes, on real processes. Both forms are open, and no fix has been tried.
+**Found by** an independent model tester of the pause fixes, on real processes.
 
-| trigger | effect with `max-age=20s` | cause, by reading | proposal |
-| --- | --- | --- | --- |
-| Of three hosts, the master's pauses for 25 s. Another is 60 s behind, or has just paused itself | The time stays `confirmed`, and a put is gone 6 s later, at the correction | The median is the paused clock. A lag needs two hosts that are ahead by both their wall and monotonic clocks, and the slow one is not | Use the change of each host's lead since before the pause |
-| A region server pauses with one file server. Another's clock is corrected from 60 s ahead meanwhile, and the third responds late | 139 puts were backdated by up to 25 s | `PeerClockJumps` lowers that clock's known error to its new lead before it looks for a jump | Count a changed offset as a jump if the clock is still ahead |
+| trigger | effect with `max-age=20s` | cause |
+| --- | --- | --- |
+| Of three hosts, the master's pauses for 25 s. Another is 60 s behind, or has just paused itself | The time stays `confirmed`, and a put is gone 6 s later, at the correction | The median is the paused clock. A lag needed two hosts that were ahead by both their wall and monotonic clocks |
+| A region server pauses with one file server. Another's clock is corrected from 60 s ahead meanwhile, and the third responds late | 139 puts were backdated by up to 25 s | The barrier had only wall clocks, and the correction cancelled the pause |
 
-The code before those fixes has the first form too. With a master, the second is a regression, because that master fenced the paused server.
+## Fix
 
-**Tests.** `PausedHostTest#putExpiresEarlyAfterPauseOfMasterBesideSlowClock` and `#putExpiresEarlyIfFastClocksAreCorrectedDuringPause` are expected failures.
+The barrier's response has the boot clock, with its boot id, suspends and slews. The region servers and the master share one rule (`PeerClocks`): cluster time at one reading of a peer, plus the time that the peer has measured since, is a lower bound on cluster time now.
+
+Running time proves a pause, so one host suffices and no majority outvotes it. A suspend, a reboot and a first reading rest on a hardware or wall clock, so a majority or two other file servers refute them.
+The master polls all boot clocks again when a heartbeat shows a pause, and after each step of cluster time. That replaces its two rules on monotonic clocks.
+
+Backdated puts under the age limit, in one run each on real processes:
+
+| pause of 25 s | before | after |
+| --- | --- | --- |
+| The master's host, beside a slow clock | 464 of 813 | 0 of 332 |
+| The master's host, after another's pause, with the third down | 187 of 698 | 0 of 474 |
+| A region server's host without a master, while a fast clock is corrected | 186 of 547 | 0 of 324 |
+| Two of three hosts | 319 of 573 | 0 of 341 |
+| Two of three hosts, and the third responds 5 s late | not run | 178 of 518, all [in those 5 s](paused-region-server-backdates-puts.md#what-remains) |
+
+The puts wait until the clocks are corrected. A table without an age limit takes puts again after 2 s, or 10 s without a master, and their timestamps are behind by the lag.
+
+## Failed attempts
+
+- A region server's clock is polled every 20 s, and the first version measured no pause from a poll that preceded a step of cluster time. Hence the poll after each step.
+- Polling only the servers whose heartbeats showed the pause made them half of the recent readings, and the step counted as a suspend.
+- A proved lag first ended only by a step. By reading, it outlasted a slew that corrected the paused clock.
+
+## Cost
+
+A barrier's response grows by up to about 35 bytes, and the file server reads two more clocks for it. The speed was not measured.
+If all clocks of one host jump ahead together, including its raw monotonic clock, that looks like a pause of all others. Tables with an age limit then refuse requests until its wall clock is corrected, or its processes are declared lost.
+A lag that the master reports ends the wait of other writes only after 2 s, because a majority may still follow its first witness.
+A region server of 0.4.0 no longer shows the master a pause, because its clocks report no slew.
+
+## What remains
+
+The proof is only in the memory of the master's term and of the region servers, and a new term's majority dismisses it. So a restart or failover of the master loses it while most clocks are still behind.
+Keeping it on the region servers would miss those that start later, and storing it needs a new field in the metadata. Neither was tried.
+
+**Tests.** In `PausedHostTest`: `slowClockHidesNoPauseOfMaster`, `correctionOfFastClocksHidesNoPause`, `oneRunningFileServerProvesPauseOfAllOtherHosts`, `regionServerProvesPauseOfAllOtherHosts`, `jumpOfAllClocksOfOneHostStopsNoRequestAfterCorrectionOfItsWallClock`, and the expected failure `putExpiresEarlyIfMasterRestartsAfterPauseOfMostHosts`. Also `ClockReplicaTest`.
