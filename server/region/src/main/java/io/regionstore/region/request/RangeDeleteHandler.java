@@ -25,6 +25,7 @@ import io.regionstore.region.core.OverloadCause;
 import io.regionstore.region.core.Region;
 import io.regionstore.region.core.Rejections;
 import io.regionstore.region.maintenance.Flusher;
+import io.regionstore.rpc.CurrentCaller;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Failpoint;
 import io.regionstore.runtime.Futures;
@@ -96,13 +97,16 @@ public final class RangeDeleteHandler {
               Rejections.createOverloaded(runningCount + " range deletes are in progress")));
     }
     runningCount++;
+    CurrentCaller caller = CurrentCaller.getCaller();
     // The probe keeps the range unlocked unless the master responds.
     return commitQueue
         .probe()
         .thenCompose(
             _ ->
                 ClockCheck.runWrite(
-                    host, this::createRejection, () -> runLocked(region, request, schemaCheck)))
+                    host,
+                    this::createRejection,
+                    () -> runLocked(region, request, schemaCheck, caller)))
         .whenComplete((_, _) -> runningCount--);
   }
 
@@ -116,7 +120,14 @@ public final class RangeDeleteHandler {
   }
 
   private CompletableFuture<DeleteRangeResponse> runLocked(
-      Region region, DeleteRangeRequest request, Consumer<TableSchema> schemaCheck) {
+      Region region,
+      DeleteRangeRequest request,
+      Consumer<TableSchema> schemaCheck,
+      CurrentCaller caller) {
+    // The lock orders the delete among the writes, of which some may follow the caller's deadline.
+    if (caller.isExpired(host.environment().getEventLoop().getMonotonicNanos())) {
+      return completedFuture(createRejection(Rejections.createOverloaded(OverloadCause.DEADLINE)));
+    }
     KeyRange range = getRange(request).intersect(region.getRange());
     region.getRangeLocks().lockWrites(range);
     return Futures.invoke(() -> flusher.flushRowsIn(region, range))

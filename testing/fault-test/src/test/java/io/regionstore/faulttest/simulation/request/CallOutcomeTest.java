@@ -58,6 +58,23 @@ class CallOutcomeTest {
   }
 
   @Test
+  void startsNoRangeDeleteThatHasWaitedForMasterPastItsDeadline() {
+    script.put("k1", "earlier");
+    var master = script.cluster.getActiveMaster().getProcess();
+    master.pause();
+    var delete = script.table.withDeadlineAfter(Duration.ofMillis(100)).deletePrefix("k");
+    simulation.runFor(Duration.ofMillis(200));
+    assertThat(delete).isCompletedExceptionally();
+    script.put("k2", "later");
+
+    master.resume();
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(script.get("k2")).contains("later");
+    assertThat(script.get("k1")).contains("earlier");
+  }
+
+  @Test
   void reportsUnknownOutcomeOfMoveWhoseTargetDiesAfterCommit() {
     RegionInfo region = script.findRegion("row");
     Node target = script.findOtherServer(script.findOwner("row"));
