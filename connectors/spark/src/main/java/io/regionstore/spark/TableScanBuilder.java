@@ -8,17 +8,20 @@ import org.apache.spark.sql.connector.read.SupportsPushDownRequiredColumns;
 import org.apache.spark.sql.connector.read.SupportsPushDownV2Filters;
 import org.apache.spark.sql.sources.Filter;
 import org.apache.spark.sql.sources.IsNotNull;
+import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 
 /** Collects the filters and columns that Spark pushes down. */
 final class TableScanBuilder implements SupportsPushDownV2Filters, SupportsPushDownRequiredColumns {
   private final SourceOptions options;
   private final Layout layout;
+  private final StructType schema;
   private StructType readSchema;
   private List<Predicate> pushedPredicates = List.of();
 
   TableScanBuilder(SourceOptions options, StructType schema, Layout layout) {
     this.options = options;
+    this.schema = schema;
     this.readSchema = schema;
     this.layout = layout;
   }
@@ -38,9 +41,14 @@ final class TableScanBuilder implements SupportsPushDownV2Filters, SupportsPushD
     return pushedPredicates.toArray(Predicate[]::new);
   }
 
+  /** Ignores the types of {@code requiredSchema}, which Spark resolves by name in any case. */
   @Override
   public void pruneColumns(StructType requiredSchema) {
-    readSchema = requiredSchema;
+    readSchema =
+        new StructType(
+            Arrays.stream(requiredSchema.fieldNames())
+                .map(schema::apply)
+                .toArray(StructField[]::new));
   }
 
   @Override

@@ -62,6 +62,29 @@ class DataSourceTest extends SparkFixture {
         .throwIfFailed();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      v DOUBLE, V BIGINT        | [a,31.5,12]
+      v STRING, V INT           | [a,31.5,12]
+      V DECIMAL(10,2), v DOUBLE | [a,12.00,31.5]
+      """)
+  void readsColumnsThatDifferInCaseWithTheirOwnTypes(String columns, String expectedRow) {
+    String table = "cases" + Math.abs((long) columns.hashCode());
+    createTable(table)
+        .mutateBatch(
+            List.of(
+                RowMutation.create("a")
+                    .setCell(FAMILY, "v", 1, "31.5")
+                    .setCell(FAMILY, "V", 1, "12")))
+        .throwIfFailed();
+
+    assertThat(formatRows(createReader(table).schema("key STRING, " + columns).load()))
+        .containsExactly(expectedRow);
+  }
+
   @Test
   void readsOneRowPerKeyAndTimestampOrPerKey() {
     assertThat(
