@@ -3,6 +3,7 @@ package io.regionstore.kafka;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -11,6 +12,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaAndValue;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.DataException;
@@ -19,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The numbers of one record that Kafka's {@code JsonConverter} has replaced by other ones. It keeps
- * the low 64 bits of an integer, and rounds a decimal to a double.
+ * the low 64 bits of an integer, and rounds a decimal to a double. With a schema, it casts any
+ * value to the declared type.
  */
 final class AlteredNumbers {
   private static final JsonFactory JSON = new JsonFactory();
@@ -43,25 +46,77 @@ final class AlteredNumbers {
   AlteredNumbers(SinkRecord record, StoredPaths storedPaths) {
     this.storedPaths = storedPaths;
     ConsumedRecords.findConsumedRecord(record)
-        .filter(
-            consumed ->
-                mayHaveAlteredNumber(consumed.key()) || mayHaveAlteredNumber(consumed.value()))
         .ifPresent(
             consumed -> {
-              var decimalLiterals = new ArrayList<String>();
-              addLiterals(RecordField.KEY, consumed.key(), decimalLiterals);
-              addLiterals(RecordField.VALUE, consumed.value(), decimalLiterals);
-              decimalLiterals.forEach(this::markIfAmbiguous);
+              if (mayHaveAlteredNumber(consumed.key()) || mayHaveAlteredNumber(consumed.value())) {
+                var decimalLiterals = new ArrayList<String>();
+                addLiterals(RecordField.KEY, consumed.key(), decimalLiterals);
+                addLiterals(RecordField.VALUE, consumed.value(), decimalLiterals);
+                decimalLiterals.forEach(this::markIfAmbiguous);
+              }
+              addDeclaredFields(RecordField.KEY, record.keySchema(), consumed.key());
+              addDeclaredFields(RecordField.VALUE, record.valueSchema(), consumed.value());
               if (storedPaths.hasTransformation()) {
                 Map.copyOf(literalsByConvertedValue).forEach(this::addCastValues);
               }
             });
   }
 
+  private void addDeclaredFields(String root, @Nullable Schema schema, byte @Nullable [] bytes) {
+    // Without a transformation, text and bytes have not been cast.
+    if (schema == null
+        || bytes == null
+        || (!storedPaths.hasTransformation()
+            && (schema.type() == Schema.Type.STRING || schema.type() == Schema.Type.BYTES))) {
+      return;
+    }
+    for (SchemaEnvelopes.Field field : SchemaEnvelopes.listFields(root, bytes)) {
+      Object alteredValue = findAlteredValue(field.type(), field.node());
+      if (alteredValue != null && storedPaths.containsPath(field.path())) {
+        literalsByConvertedValue.put(alteredValue, field.node().toString());
+      }
+    }
+  }
+
+  /**
+   * Returns what the converter makes of {@code node}, or null if that is the same value. Rounding a
+   * double to a declared float or double is no change.
+   */
+  private static @Nullable Object findAlteredValue(String type, JsonNode node) {
+    return switch (type) {
+      case "int8" -> filterAlteredInteger(node, (byte) node.intValue());
+      case "int16" -> filterAlteredInteger(node, (short) node.intValue());
+      case "int32" -> filterAlteredInteger(node, node.intValue());
+      case "int64" -> filterAlteredInteger(node, node.longValue());
+      case "float" -> filterAlteredDecimal(node, node.floatValue());
+      case "double" -> filterAlteredDecimal(node, node.doubleValue());
+      case "boolean" -> node.isBoolean() ? null : node.booleanValue();
+      default -> null;
+    };
+  }
+
+  private static @Nullable Number filterAlteredInteger(JsonNode node, Number converted) {
+    return node.isNumber()
+            && node.decimalValue().compareTo(BigDecimal.valueOf(converted.longValue())) == 0
+        ? null
+        : converted;
+  }
+
+  private static @Nullable Number filterAlteredDecimal(JsonNode node, Number converted) {
+    return node.isNumber()
+            && Double.isFinite(converted.doubleValue())
+            && (node.decimalValue().stripTrailingZeros().precision() <= MAX_DOUBLE_PRECISION
+                || fitsDouble(node.asText()))
+        ? null
+        : converted;
+  }
+
   /** Adds what Kafka's transformation {@code Cast} makes of an altered number. */
   private void addCastValues(Object converted, String literal) {
     literalsByConvertedValue.put(converted.toString(), literal);
-    if (converted instanceof Long integer) {
+    if (converted instanceof Number integer
+        && !(converted instanceof Double || converted instanceof Float)) {
+      literalsByConvertedValue.put(integer.longValue(), literal);
       literalsByConvertedValue.put(integer.doubleValue(), literal);
       literalsByConvertedValue.put(integer.floatValue(), literal);
     }
@@ -81,12 +136,13 @@ final class AlteredNumbers {
     if (literalsByConvertedValue.isEmpty()) {
       return;
     }
-    if ((value instanceof Number || value instanceof String)
+    if ((value instanceof Number || value instanceof String || value instanceof Boolean)
         && literalsByConvertedValue.containsKey(value)) {
       throw new DataException(
           "the converter has changed the number %s to %s. Send it as a JSON string, or store the whole value with ByteArrayConverter"
               .formatted(literalsByConvertedValue.get(value), value));
     } else if (value instanceof Map<?, ?> map) {
+      map.keySet().stream().filter(Number.class::isInstance).forEach(this::checkValue);
       checkValue(map.values());
     } else if (value instanceof Collection<?> elements) {
       elements.forEach(this::checkValue);

@@ -37,7 +37,12 @@ record StoredPaths(List<String> paths, boolean hasTransformation) {
       }
     }
     names.addFirst(root);
-    String path = String.join(".", names) + ".";
-    return paths.stream().anyMatch(storedPath -> path.startsWith(storedPath + "."));
+    return containsPath(String.join(".", names));
+  }
+
+  /** Returns whether the value at the dotted {@code path} may be stored. */
+  boolean containsPath(String path) {
+    return hasTransformation
+        || paths.stream().anyMatch(storedPath -> (path + ".").startsWith(storedPath + "."));
   }
 }

@@ -84,6 +84,60 @@ class RecordMapperTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      'int8'                           | 128
+      'int16'                          | -40000
+      'int32'                          | 3000000000
+      'int32'                          | 18446744073709551615
+      'int32'                          | '12'
+      'int64'                          | 31.5
+      'double'                         | 89014103211118510720
+      'double'                         | 'NaN'
+      'float'                          | 1e39
+      'float'                          | 52.52000660000000012345
+      'boolean'                        | 1
+      'array','items':{'type':'int8'}  | [1,300]
+      'map','keys':{'type':'string'},'values':{'type':'int8'} | {'a':300}
+      'map','keys':{'type':'int8'},'values':{'type':'int8'}   | [[300,1]]
+      """)
+  void rejectsValueThatConverterHasChangedToItsDeclaredType(String type, String literal) {
+    var mapper = new RecordMapper(createConfig(Map.of(SinkConfig.COLUMNS, "v")));
+
+    assertThatThrownBy(() -> mapper.createMutation(parseRecordWithSchema(type, literal)))
+        .isInstanceOf(DataException.class)
+        .hasMessageContaining("the converter has changed");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      'int8'    | -128
+      'int8'    | 44
+      'int32'   | 12.0
+      'int64'   | 9223372036854775807
+      'double'  | 12
+      'double'  | 100000000000000000000
+      'double'  | 31.100000000000001
+      'float'   | 52.520006599999997
+      'boolean' | false
+      'string'  | '18446744073709551615'
+      """)
+  void acceptsValueOfItsDeclaredType(String type, String literal) {
+    var mapper = new RecordMapper(createConfig(Map.of(SinkConfig.COLUMNS, "v")));
+
+    assertThat(mapper.createMutation(parseRecordWithSchema(type, literal)).getKey())
+        .asString(UTF_8)
+        .isEqualTo("van-7");
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "{'v':9223372036854775807}",
@@ -321,6 +375,14 @@ class RecordMapperTest {
 
   private static SinkRecord parseRecord(String json) {
     return WorkerRecords.convertJson("topic", 0, json);
+  }
+
+  /** The converter changes the record's other field from 300 to 44. */
+  private static SinkRecord parseRecordWithSchema(String type, String literal) {
+    String json =
+        "{'schema':{'type':'struct','fields':[{'field':'v','type':%s},{'field':'unstored','type':'int8'}]},'payload':{'v':%s,'unstored':300}}"
+            .formatted(type, literal);
+    return WorkerRecords.convertJson("topic", 0, json.replace('\'', '"'), /* hasSchema= */ true);
   }
 
   private static SinkConfig createConfig(Map<String, String> overrides) {

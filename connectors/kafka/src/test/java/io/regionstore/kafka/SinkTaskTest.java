@@ -571,6 +571,21 @@ class SinkTaskTest {
   }
 
   @Test
+  @Tag("expected-failure")
+  void keepsNoFieldOfEarlierRecordWithSameKeyAndTimestamp() {
+    startTask();
+    Object laterValue = Map.of("vehicle", "mixed", "time", TIME_MILLIS, "speed", 2);
+
+    task.put(
+        List.of(
+            createRecord(PARTITION, 0, "mixed", TIME_MILLIS, 1),
+            new SinkRecord(NAME, 0, null, null, null, laterValue, 1)));
+    pollUntilCommittable(2);
+
+    assertThat(getValues("mixed")).containsExactly("1", "2");
+  }
+
+  @Test
   void validationAcceptsUnavailableCluster() {
     properties.put(SinkConfig.SEEDS, LocalPorts.reserveAddress().toString());
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.connect.data.SchemaAndValue;
 import org.apache.kafka.connect.json.JsonConverter;
 import org.apache.kafka.connect.runtime.InternalSinkRecord;
 import org.apache.kafka.connect.runtime.errors.ProcessingContext;
@@ -14,13 +15,26 @@ final class WorkerRecords {
   private WorkerRecords() {}
 
   static SinkRecord convertJson(String topic, long offset, String json) {
+    return convertJson(topic, offset, json, /* hasSchema= */ false);
+  }
+
+  static SinkRecord convertJson(String topic, long offset, String json, boolean hasSchema) {
     byte[] bytes = json.getBytes(UTF_8);
     try (var converter = new JsonConverter()) {
-      converter.configure(Map.of("schemas.enable", false), /* isKey= */ false);
-      Object value = converter.toConnectData(topic, bytes).value();
+      converter.configure(Map.of("schemas.enable", hasSchema), /* isKey= */ false);
+      SchemaAndValue converted = converter.toConnectData(topic, bytes);
       return new InternalSinkRecord(
           new ProcessingContext<>(new ConsumerRecord<>(topic, 0, offset, null, bytes)),
-          new SinkRecord(topic, 0, null, "van-7", null, value, offset, 1_799_222_400_000L, null));
+          new SinkRecord(
+              topic,
+              0,
+              null,
+              "van-7",
+              converted.schema(),
+              converted.value(),
+              offset,
+              1_799_222_400_000L,
+              null));
     }
   }
 }
