@@ -12,8 +12,11 @@
 
 **Cost.** A pass over the tables each second, which was not measured, and one change of the schema per such table.
 
-**Remains.** Start times between the true start and the confirmation stay refused.
-If an operator confirms clocks that are behind, the start falls too, and a consumer can start before the stream without an error. A later jump forward could raise it again, but the cluster observes the same if fast clocks dated the stream and its virtual machines pause after their correction.
-A raised start would there end every running consumer that began in between, because each poll checks its start. That was rejected by reading. `ClockCorrectionTest#confirmationOfSlowClocksLowersStartOfStreamPermanently` is the expected failure.
+**Confirmed slow clocks.** If an operator confirmed clocks that were behind, the start fell for good, and a consumer could start before the stream without an error. The schema now keeps the original start, and the master restores it once cluster time has reached it. On real processes, `changes --start-time` omitted an earlier put and exited with 0 before that fix, and fails with it.
+That had been rejected, because each poll checked its start, so it would have ended running consumers. Now only a token that has not been read yet is checked.
+The cluster cannot tell a correction from a downtime or pause, so it also restores a start that fast clocks have dated. New consumers are then refused the start times before it.
 
-**Tests.** `StreamHistoryTest#acceptsStartTimeAfterCorrectionOfClocksThatDatedStream` and `ClockCorrectionTest#correctionLowersStartOfStreamThatWasEnabledDuringError`.
+**Remains.** Start times between the true start and the confirmation stay refused.
+Until confirmed slow clocks are corrected, a consumer can still start before the stream. Up to then the cluster has observed exactly what it does after fast clocks: a start, a step back and a confirmation. So it cannot refuse the one and serve the other.
+
+**Tests.** `StreamHistoryTest#acceptsStartTimeAfterCorrectionOfClocksThatDatedStream`, `#rejectsStartTimeBeforeStreamAfterCorrectionOfConfirmedSlowClocks`, `#continuesConsumerAfterTimeReachesStartThatFastClocksHaveDated` and `ClockCorrectionTest#correctionLowersStartOfStreamThatWasEnabledDuringError`. `ClockCorrectionTest#confirmationOfSlowClocksLowersStartOfStreamUntilTheirCorrection` is the expected failure.

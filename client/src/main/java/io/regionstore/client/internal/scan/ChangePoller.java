@@ -325,7 +325,9 @@ public final class ChangePoller implements ChangeReader, ChangePageReader {
       wasStreamReplaced = true;
       throw createExpiryError("it belongs to another table, or to a stream that was disabled");
     }
-    long startMicros = schema.getMessage().getChangeStreamStartMicros();
+    // A token has a history from its first page on. A lowered start can rise again after that.
+    long startMicros =
+        stream.getHistoriesCount() == 0 ? schema.getMessage().getChangeStreamStartMicros() : 0;
     if (stream.getStartPosition() != 0 && stream.getStartPosition() < startMicros) {
       throw createExpiryError(
           "its start at position=%d precedes that of the stream, %s"

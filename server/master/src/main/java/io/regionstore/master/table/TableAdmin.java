@@ -248,26 +248,43 @@ public final class TableAdmin {
           if (schema.getTableId() == visible.getTableId()
               && schema.getChangeStreamId() == visible.getChangeStreamId()
               && schema.getChangeStreamStartMicros() == StreamHistories.PENDING_START_MICROS) {
-            schema.setChangeStreamStartMicros(clock.estimateTimeMicros());
+            schema
+                .setChangeStreamStartMicros(clock.estimateTimeMicros())
+                .clearOriginalStreamStartMicros();
             // A discarded history can have had a stream with the same id.
             StreamHistories.addRestart(schema, drawRestartId());
           }
         });
   }
 
-  /** Lowers each start of a stream that clocks have dated while they were ahead. */
+  /**
+   * Lowers each start of a stream that is after a confirmed time, until the time has reached it.
+   * Either the clocks were ahead at that start, or the confirmed time is behind.
+   */
   public CompletableFuture<Void> lowerStreamStarts() {
     return Futures.awaitAll(
         List.copyOf(state.getTables()).stream()
             .map(TableRecord::getSchema)
-            .filter(this::hasStreamStartInFuture)
+            .filter(found -> hasStreamStartInFuture(found) || hasReachedOriginalStart(found))
             .map(
                 found ->
                     updateSchema(
                         found.getName(),
                         schema -> {
                           if (hasStreamStartInFuture(schema.build())) {
-                            schema.setChangeStreamStartMicros(clock.estimateTimeMicros());
+                            schema
+                                .setOriginalStreamStartMicros(
+                                    Math.max(
+                                        schema.getOriginalStreamStartMicros(),
+                                        schema.getChangeStreamStartMicros()))
+                                .setChangeStreamStartMicros(clock.estimateTimeMicros());
+                          } else if (hasReachedOriginalStart(schema.build())) {
+                            schema
+                                .setChangeStreamStartMicros(
+                                    Math.max(
+                                        schema.getOriginalStreamStartMicros(),
+                                        schema.getChangeStreamStartMicros()))
+                                .clearOriginalStreamStartMicros();
                           }
                         }))
             .toList());
@@ -297,6 +314,12 @@ public final class TableAdmin {
     return schema.hasReplicaSource()
         ? schema.getLifetimeExtensionsList()
         : clock.confirmExtensions(schema.getLifetimeExtensionsList());
+  }
+
+  private boolean hasReachedOriginalStart(TableSchema schema) {
+    return schema.getChangeStreamId() != 0
+        && schema.getOriginalStreamStartMicros() != 0
+        && schema.getOriginalStreamStartMicros() <= clock.estimateTimeMicros();
   }
 
   private boolean hasStreamStartInFuture(TableSchema schema) {

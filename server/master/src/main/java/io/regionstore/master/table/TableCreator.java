@@ -187,6 +187,7 @@ public final class TableCreator {
                 .setName(request.getNewTableName())
                 .setChangeStreamStartMicros(
                     snapshot.getSchema().getChangeStreamId() == 0 ? 0 : clock.estimateTimeMicros())
+                .clearOriginalStreamStartMicros()
                 .build(),
             request.getRequestId(),
             snapshots.streamRegionRecords(snapshotId, /* startIndex= */ 0),

@@ -39,20 +39,16 @@ class ClockCorrectionTest extends ClockScenario {
     assertThat(findStreamStartMicros()).isBetween(minStartMicros, getWallClockMicros());
   }
 
-  /**
-   * The cluster observes the same as for a stream that fast clocks have dated, and a later pause.
-   */
+  /** The cluster observes the same as for a stream that fast clocks have dated. */
   @Test
   @Tag("expected-failure")
-  void confirmationOfSlowClocksLowersStartOfStreamPermanently() {
+  void confirmationOfSlowClocksLowersStartOfStreamUntilTheirCorrection() {
     long earlierMicros = getWallClockMicros() - Duration.ofDays(1).toNanos() / 1_000;
     script.await(
         script.admin.alterTable(
             TABLE, List.of(new TableChange.SetChangeRetention(Duration.ofDays(7)))));
     stepClocks(Duration.ofDays(-3));
-    confirmClock();
 
-    stepClocks(Duration.ZERO);
     confirmClock();
 
     assertThat(findStreamStartMicros()).isLessThan(earlierMicros);

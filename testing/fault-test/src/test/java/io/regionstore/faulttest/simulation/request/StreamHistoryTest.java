@@ -76,6 +76,42 @@ class StreamHistoryTest extends ReplicationScenario {
   }
 
   @Test
+  void rejectsStartTimeBeforeStreamAfterCorrectionOfConfirmedSlowClocks() {
+    long earlierMicros = trueClock.getWallClockMicros();
+    source.put("unstreamed", "1");
+    simulation.runFor(Duration.ofSeconds(1));
+    setChangeRetention(Duration.ofDays(7));
+    for (Duration offset : List.of(Duration.ofDays(-3), Duration.ofDays(-4), Duration.ZERO)) {
+      stepClocks(source, offset);
+      source.await(source.admin.confirmClock());
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+    long laterMicros = trueClock.getWallClockMicros();
+    simulation.runFor(Duration.ofSeconds(1));
+    source.put("streamed", "1");
+
+    assertExpired(getOldestToken().withStartPosition(earlierMicros), "precedes that of the stream");
+    assertThat(readChanges(getOldestToken().withStartPosition(laterMicros)).changes()).hasSize(1);
+  }
+
+  @Test
+  void continuesConsumerAfterTimeReachesStartThatFastClocksHaveDated() {
+    stepClocks(source, Duration.ofMinutes(2));
+    setChangeRetention(Duration.ofDays(7));
+    stepClocks(source, Duration.ZERO);
+    source.await(source.admin.confirmClock());
+    simulation.runFor(Duration.ofSeconds(1));
+    long startMicros = trueClock.getWallClockMicros();
+    ChangeToken token = readChanges(getOldestToken().withStartPosition(startMicros)).token();
+
+    simulation.runFor(Duration.ofMinutes(3));
+    source.put("streamed", "1");
+
+    assertThat(readChanges(token).changes()).hasSize(1);
+    assertExpired(getOldestToken().withStartPosition(startMicros), "precedes that of the stream");
+  }
+
+  @Test
   void acceptsCompletePositionOfNewReplicaAsStartTime() {
     source.put("a", "copied");
     createReplica();
