@@ -62,7 +62,7 @@ public final class RangeLocks {
     CompletableFuture<T> result =
         lastLoad.thenCompose(
             _ -> {
-              lockWrites(range);
+              writeLockedRanges.add(range);
               return Futures.invoke(load).whenComplete((_, _) -> unlockWrites(range));
             });
     lastLoad = Futures.awaitEnd(result);
@@ -94,7 +94,9 @@ public final class RangeLocks {
     return !rowLocksByKey.isEmpty() && rowLocksByKey.containsKey(key);
   }
 
+  /** Locks the range of a range delete. */
   public void lockWrites(KeyRange range) {
+    watches.forEach(watch -> watch.recordRangeDelete(range));
     writeLockedRanges.add(range);
   }
 

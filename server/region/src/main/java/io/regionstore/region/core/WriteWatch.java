@@ -1,6 +1,7 @@
 package io.regionstore.region.core;
 
 import io.regionstore.protocol.ByteReader;
+import io.regionstore.protocol.KeyRange;
 import io.regionstore.protocol.LoadFileContent;
 import io.regionstore.storage.file.BloomFilter;
 import java.util.Arrays;
@@ -17,8 +18,12 @@ public final class WriteWatch {
   /** Indexes into {@link #sortedKeyHashes}. */
   private final BitSet writtenIndexes = new BitSet();
 
+  private final KeyRange range;
+  private boolean hasRangeDelete;
+
   /** Reads all keys of {@code file}, which should happen in the background. */
   public WriteWatch(LoadFileContent file) {
+    range = file.getRange();
     LongStream.Builder hashes = LongStream.builder();
     for (ByteReader rows = file.openRows(); rows.hasRemaining(); ) {
       int keyLength = rows.readVarint();
@@ -36,6 +41,15 @@ public final class WriteWatch {
   public boolean hasConflict(byte[] array, int keyOffset, int keyLength) {
     return hasConflict()
         && writtenIndexes.get(findIndex(BloomFilter.hashKey(array, keyOffset, keyLength)));
+  }
+
+  /** Returns whether a range delete that overlaps the load has started. */
+  public boolean hasRangeDelete() {
+    return hasRangeDelete;
+  }
+
+  void recordRangeDelete(KeyRange deletedRange) {
+    hasRangeDelete |= deletedRange.overlaps(range);
   }
 
   void recordWrite(byte[] array, int keyOffset, int keyLength) {

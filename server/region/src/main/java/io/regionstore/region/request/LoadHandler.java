@@ -21,12 +21,14 @@ import io.regionstore.protocol.Replicas;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.region.commit.CommitQueue;
 import io.regionstore.region.core.HostContext;
+import io.regionstore.region.core.OverloadCause;
 import io.regionstore.region.core.Region;
 import io.regionstore.region.core.RegionSettings;
 import io.regionstore.region.core.Rejections;
 import io.regionstore.region.core.WriteAdmission;
 import io.regionstore.region.core.WriteWatch;
 import io.regionstore.region.maintenance.Flusher;
+import io.regionstore.rpc.CurrentCaller;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Feature;
 import io.regionstore.runtime.FeatureGate;
@@ -35,9 +37,10 @@ import io.regionstore.runtime.StoreException;
 import io.regionstore.runtime.Throttle;
 import io.regionstore.runtime.WeightedSemaphore;
 import io.regionstore.storage.StorageSettings;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -79,6 +82,10 @@ public final class LoadHandler {
           : request.getMode() != LoadRequest.Mode.APPLY;
     }
 
+    RunningLoad getRunningLoad() {
+      return new RunningLoad(request.getTableId(), file.getLoadId(), range.start());
+    }
+
     LoadedRange createLoadedRange() {
       return LoadedRange.newBuilder()
           .setLoadId(file.getLoadId())
@@ -104,7 +111,10 @@ public final class LoadHandler {
   private final Throttle throttle;
   private final Flusher flusher;
   private final CommitQueue commitQueue;
-  private final Set<RunningLoad> runningLoads = new HashSet<>();
+
+  /** The caller of each running load, or that of its latest repetition. */
+  private final Map<RunningLoad, CurrentCaller> runningLoads = new HashMap<>();
+
   private int runningCount;
 
   public LoadHandler(
@@ -138,6 +148,7 @@ public final class LoadHandler {
       return reject(Rejections.createOverloaded("too many loads are in progress"));
     }
     runningCount++;
+    CurrentCaller caller = CurrentCaller.getCaller();
     return Futures.computeInBackground(
             host.environment(), () -> LoadFileContent.parse(request.getFile().toByteArray()))
         .thenCompose(
@@ -145,7 +156,7 @@ public final class LoadHandler {
                 ClockCheck.runWrite(
                     host,
                     rejection -> createResponse().setRejection(rejection).build(),
-                    () -> routeFile(request, file)))
+                    () -> routeFile(request, file, caller)))
         .whenComplete(
             (_, _) -> {
               runningCount--;
@@ -153,7 +164,8 @@ public final class LoadHandler {
             });
   }
 
-  private CompletableFuture<LoadResponse> routeFile(LoadRequest request, LoadFileContent file) {
+  private CompletableFuture<LoadResponse> routeFile(
+      LoadRequest request, LoadFileContent file, CurrentCaller caller) {
     byte[] startKey = file.getRange().start().toByteArray();
     RequestRouter.Routes routes =
         router.getRoutes(request.getTableId(), request.getSchemaVersion());
@@ -188,8 +200,8 @@ public final class LoadHandler {
     if (rejection != null) {
       return reject(rejection);
     }
-    var load = new RunningLoad(request.getTableId(), file.getLoadId(), range.start());
-    if (!runningLoads.add(load)) {
+    RunningLoad load = attempt.getRunningLoad();
+    if (runningLoads.put(load, caller) != null) {
       return reject(Rejections.createOverloaded("an earlier attempt of the load is in progress"));
     }
     TableSchema schema = routes.getSchema();
@@ -250,6 +262,11 @@ public final class LoadHandler {
         : null;
   }
 
+  private boolean isAbandoned(Attempt attempt) {
+    return Objects.requireNonNull(runningLoads.get(attempt.getRunningLoad()))
+        .isExpired(host.environment().getEventLoop().getMonotonicNanos());
+  }
+
   /** A pending change takes an undo snapshot or retires a rule, and either could miss the files. */
   private boolean isSchemaStable(LoadRequest request) {
     TableSchema schema = host.cluster().findSchema(request.getTableId());
@@ -298,6 +315,10 @@ public final class LoadHandler {
   /** The watch precedes the timestamp, so it sees every write with a later one. */
   private CompletableFuture<LoadResponse> runAttempt(
       Attempt attempt, TableSchema schema, FileKeys keys) {
+    // The watch would miss a write between the deadline and its own start.
+    if (isAbandoned(attempt)) {
+      return reject(Rejections.createOverloaded(OverloadCause.DEADLINE));
+    }
     attempt.region.getRangeLocks().addWatch(keys.watch);
     return Futures.invoke(() -> writeFiles(attempt, schema, keys, throttle))
         .thenCompose(
@@ -364,6 +385,10 @@ public final class LoadHandler {
           Rejection rejection = checkAttempt(attempt);
           if (rejection != null) {
             return reject(rejection);
+          }
+          // Without a conflict it continues, because a load may be slower than any timeout.
+          if (isAbandoned(attempt) && (keys.watch.hasConflict() || keys.watch.hasRangeDelete())) {
+            return reject(Rejections.createOverloaded(OverloadCause.DEADLINE));
           }
           if (!keys.hasServerTimestamp || !keys.watch.hasConflict()) {
             return flushAndCommit(attempt, keys, files, rowRange, unlockedCheck);
