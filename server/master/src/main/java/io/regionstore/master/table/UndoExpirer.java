@@ -114,17 +114,21 @@ public final class UndoExpirer {
         term.runInBackground(
             store.update(edit -> edit.putRow(MetadataRows.of(updated.build()))),
             "setting the expiry of an undo snapshot");
-      } else if (hasExpired(snapshot) || hasOutlivedUndoPeriod(snapshot)) {
+      } else if (hasLastedItsPeriod(snapshot)
+          && (hasExpired(snapshot) || hasOutlivedUndoPeriod(snapshot))) {
         dropSnapshot(snapshot);
       }
     }
   }
 
-  /** The uptime covers a snapshot that was taken while cluster time was behind. */
+  /** The uptime depends neither on errors of cluster time nor on a later change of the setting. */
+  private boolean hasLastedItsPeriod(SnapshotRecord snapshot) {
+    return snapshot.getExpiryUptimeMicros() <= clock.getUptimeMicros();
+  }
+
   private boolean hasExpired(SnapshotRecord snapshot) {
     return snapshot.getSummary().getExpiryTimeMicros()
-            <= clock.getSynchronizedTimes().erasureMicros()
-        && snapshot.getExpiryUptimeMicros() <= clock.getUptimeMicros();
+        <= clock.getSynchronizedTimes().erasureMicros();
   }
 
   /**

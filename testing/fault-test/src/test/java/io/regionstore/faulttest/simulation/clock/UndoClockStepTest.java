@@ -4,7 +4,9 @@ import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.faulttest.simulation.GarbageInspector;
+import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
+import io.regionstore.master.term.MasterSettings;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -26,6 +28,20 @@ class UndoClockStepTest {
     script.simulation.runFor(Duration.ofSeconds(50));
     assertThat(script.await(script.admin.listSnapshots())).hasSize(1);
     script.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(script.await(script.admin.listSnapshots())).isEmpty();
+  }
+
+  @Test
+  void snapshotLastsItsPeriodAfterSettingIsLowered() {
+    script.await(script.admin.dropTable(TABLE));
+
+    script.cluster.changeSetting(MasterSettings.UNDO_PERIOD, "5s");
+    script.cluster.getNodes(Node.Role.MASTER).forEach(node -> node.getProcess().kill());
+    script.cluster.healAll();
+
+    script.simulation.runFor(Duration.ofSeconds(50));
+    assertThat(script.await(script.admin.listSnapshots())).hasSize(1);
+    script.simulation.runFor(Duration.ofSeconds(30));
     assertThat(script.await(script.admin.listSnapshots())).isEmpty();
   }
 
