@@ -314,7 +314,8 @@ final class BackupCreation extends BackupJob {
 
   private CompletableFuture<Void> writeManifest(ManifestWriter writer, BackupStorage.Lock lock) {
     BackupManifest content = header.build();
-    return io.runTask(() -> writer.appendPart(content))
+    return io.runTask(() -> checkCopiesPresent(lock))
+        .thenCompose(unused -> io.runTask(() -> writer.appendPart(content)))
         .thenCompose(unused -> forEachPage(page -> io.runTask(() -> appendRegions(writer, page))))
         .thenCompose(unused -> io.runQuery(() -> appendFiles(writer, content)))
         .thenCompose(backup -> state.beginCommit(result.addBackups(backup).build()))
@@ -326,6 +327,17 @@ final class BackupCreation extends BackupJob {
                       // Commit point: the backup exists, and all its files are durable.
                       writer.commitManifest(lock);
                     }));
+  }
+
+  /** A directory that was detached and has returned lacks the copies in between. Blocks. */
+  private void checkCopiesPresent(BackupStorage.Lock lock) throws IOException {
+    if (storage instanceof DirectoryStorage) {
+      lock.renewLease();
+      CopyInventory inventory = CopyInventory.listCopies(storage, sourcesById.keySet());
+      for (BackupFile file : storedFiles) {
+        var unused = inventory.getCopy(getId(file), file);
+      }
+    }
   }
 
   private static void appendRegions(ManifestWriter writer, SnapshotPage page) throws IOException {

@@ -12,8 +12,10 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +26,16 @@ final class DirectoryLock implements BackupStorage.Lock {
   private static final Set<Path> OPEN_PATHS = ConcurrentHashMap.newKeySet();
 
   private final Path path;
-  private @Nullable FileChannel channel;
 
-  private DirectoryLock(Path path) {
+  /** The path as the job uses it, which may later lead to another directory. */
+  private final Path unresolvedPath;
+
+  private @Nullable FileChannel channel;
+  private @Nullable Object fileKey;
+
+  private DirectoryLock(Path path, Path unresolvedPath) {
     this.path = path;
+    this.unresolvedPath = unresolvedPath;
   }
 
   /** Creates {@code directory} if necessary. Throws {@code UNAVAILABLE} if it is locked. */
@@ -37,7 +45,7 @@ final class DirectoryLock implements BackupStorage.Lock {
         Files.isDirectory(directory) || !Files.exists(directory),
         "'" + directory + "' is not a directory");
     DurableFiles.createDirectories(directory);
-    var lock = new DirectoryLock(directory.toRealPath().resolve(key));
+    var lock = new DirectoryLock(directory.toRealPath().resolve(key), directory.resolve(key));
     if (!OPEN_PATHS.add(lock.path) || !lock.tryLockFile(isShared)) {
       throw new StoreException(
           ErrorCode.UNAVAILABLE,
@@ -57,6 +65,7 @@ final class DirectoryLock implements BackupStorage.Lock {
       if (!isShared && BackupKeys.isReaderKey(String.valueOf(path.getFileName()))) {
         allowReadsByAllUsers();
       }
+      fileKey = readFileKey();
       isLocked = channel.tryLock(0, Long.MAX_VALUE, isShared) != null;
       return isLocked;
     } catch (OverlappingFileLockException lockedInThisProcess) {
@@ -78,8 +87,21 @@ final class DirectoryLock implements BackupStorage.Lock {
     }
   }
 
+  /** Throws {@code UNAVAILABLE} unless the path still leads to the locked file. */
   @Override
-  public void renewLease() {}
+  public void renewLease() throws IOException {
+    if (!Files.exists(unresolvedPath) || !Objects.equals(fileKey, readFileKey())) {
+      throw new StoreException(
+          ErrorCode.UNAVAILABLE,
+          "'%s' is no longer the file that this job has locked, so its directory was moved, unmounted or replaced: repeat the command"
+              .formatted(unresolvedPath));
+    }
+  }
+
+  /** It opens no descriptor. */
+  private @Nullable Object readFileKey() throws IOException {
+    return Files.readAttributes(unresolvedPath, BasicFileAttributes.class).fileKey();
+  }
 
   @Override
   public void close() throws IOException {

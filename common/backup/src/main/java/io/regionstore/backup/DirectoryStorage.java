@@ -173,6 +173,7 @@ public record DirectoryStorage(Path root) implements BackupStorage {
     /** The directory's lock makes the test and the rename atomic. */
     @Override
     public void commitIfAbsent(BackupStorage.Lock lock) throws IOException {
+      lock.renewLease();
       if (Files.exists(root.resolve(key))) {
         throw new StoreException(
             ErrorCode.UNAVAILABLE, "'" + describeObject(key) + "' already exists");

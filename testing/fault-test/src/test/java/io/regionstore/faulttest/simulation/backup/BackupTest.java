@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -230,6 +231,28 @@ class BackupTest extends BackupFixture {
     assertThat(Duration.ofNanos(script.simulation.getNowNanos() - startNanos).toSeconds())
         .isGreaterThanOrEqualTo(sizeBytes / SLOW.maxBytesPerSecond().orElseThrow() - 1);
     assertThat(createBackup().number()).isEqualTo(2);
+  }
+
+  @Test
+  void failsIfDirectoryIsMovedDuringReadOfReusedFiles(@TempDir Path parent) throws IOException {
+    createBackup();
+    var backup = runPartially(options -> script.admin.createBackup(TABLE, directory, options));
+
+    Files.move(directory, parent.resolve("moved"));
+
+    assertFailure(backup, ErrorCode.UNAVAILABLE, "moved, unmounted or replaced");
+    assertThat(listFiles("manifest-000002")).isEmpty();
+  }
+
+  /** As after a copy that was written while the directory was unmounted. */
+  @Test
+  void failsIfStoredCopyIsMissingAtCommit() throws IOException {
+    var backup = runPartially(options -> script.admin.createBackup(TABLE, directory, options));
+
+    Files.delete(listFiles(".store").getFirst());
+
+    assertFailure(backup, ErrorCode.CORRUPTED, "is missing");
+    assertThat(listFiles("manifest-000001")).isEmpty();
   }
 
   @Test
