@@ -30,11 +30,22 @@ import java.util.stream.IntStream;
 @InternalApi
 public record ReplicationEndpoint(OperatorClient client, List<Address> seeds, String tableName) {
   /**
-   * Creates {@code target} as a replica of this table, or updates the seeds if it is one, and
-   * returns the id of the replication. {@code newId} is random. After a failure, the call can be
-   * repeated.
+   * Creates {@code target} as a replica of this table, or reconnects it if it is one, and returns
+   * the id of the replication. {@code newId} is random. After a failure, the call can be repeated.
    */
   public CompletableFuture<Long> createReplica(ReplicationEndpoint target, long newId) {
+    // The source changes before the target does. This read needs the right of CREATE_REPLICA.
+    return target
+        .client
+        .callMaster(AdminMethods.GET_CLOCK_STATUS, Empty.getDefaultInstance(), false)
+        .thenCompose(status -> describeTable())
+        .thenCompose(
+            before ->
+                createOrReconnect(target, newId)
+                    .exceptionallyCompose(failure -> reportEnabledStream(before, failure)));
+  }
+
+  private CompletableFuture<Long> createOrReconnect(ReplicationEndpoint target, long newId) {
     // A concurrent call can create the table first. The second attempt then finds it.
     return attemptCreation(target, newId)
         .exceptionallyCompose(
@@ -56,10 +67,10 @@ public record ReplicationEndpoint(OperatorClient client, List<Address> seeds, St
                     .map(
                         table ->
                             requireReplicationId(table)
-                                .thenCompose(id -> registerSides(target, id)))
+                                .thenCompose(id -> registerSides(target, id, newId)))
                     .orElseGet(
                         () ->
-                            registerSides(target, newId)
+                            registerSides(target, newId, newId)
                                 .exceptionallyCompose(failure -> undoAddition(newId, failure))))
         .thenCompose(
             created ->
@@ -67,13 +78,35 @@ public record ReplicationEndpoint(OperatorClient client, List<Address> seeds, St
                     .thenApply(schema -> created.getReplicationId()));
   }
 
+  /** The stream stays enabled, because a consumer may have started to read it. */
+  private CompletableFuture<Long> reportEnabledStream(TableSchema before, Throwable failure) {
+    Throwable cause = Futures.unwrap(failure);
+    if (before.getChangeStreamId() != 0 || cause instanceof OutcomeUnknownException) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return describeTable()
+        .exceptionally(unused -> before)
+        .thenCompose(
+            after ->
+                CompletableFuture.failedFuture(
+                    after.getChangeStreamId() == 0
+                        ? failure
+                        : new StoreException(
+                            StoreException.getCode(failure),
+                            "%s. The source table now has a change stream: if nothing reads it, disable it with 'table alter %s --change-retention 0s'"
+                                .formatted(cause.getMessage(), tableName))));
+  }
+
+  private CompletableFuture<TableSchema> describeTable() {
+    return client.callMaster(
+        AdminMethods.DESCRIBE_TABLE,
+        TableRequest.newBuilder().setTableName(tableName).build(),
+        false);
+  }
+
   private CompletableFuture<Long> requireReplicationId(TableSchema existingTable) {
     long replicationId = existingTable.getReplicaSource().getReplicationId();
-    return client
-        .callMaster(
-            AdminMethods.DESCRIBE_TABLE,
-            TableRequest.newBuilder().setTableName(tableName).build(),
-            false)
+    return describeTable()
         .thenApply(
             schema -> {
               if (!Replicas.isFollowing(existingTable)
@@ -89,7 +122,7 @@ public record ReplicationEndpoint(OperatorClient client, List<Address> seeds, St
 
   /** Leaves the source's other targets, because one of them may own the target's table. */
   private CompletableFuture<ReplicaTarget> registerSides(
-      ReplicationEndpoint target, long replicationId) {
+      ReplicationEndpoint target, long replicationId, long commandId) {
     return target
         .client
         .callMaster(DataMethods.GET_CLUSTER_INFO, Empty.getDefaultInstance(), false)
@@ -107,7 +140,7 @@ public record ReplicationEndpoint(OperatorClient client, List<Address> seeds, St
                   .listRegions(tableName)
                   .thenCombine(
                       addTarget(added, /* isTentative= */ true),
-                      (regions, schema) -> describeCreation(added, schema, regions))
+                      (regions, schema) -> describeCreation(added, commandId, schema, regions))
                   .thenCompose(
                       creation ->
                           target.client.callMaster(
@@ -127,7 +160,7 @@ public record ReplicationEndpoint(OperatorClient client, List<Address> seeds, St
   }
 
   private CreateTableRequest describeCreation(
-      ReplicaTarget target, TableSchema schema, List<RegionInfo> regions) {
+      ReplicaTarget target, long commandId, TableSchema schema, List<RegionInfo> regions) {
     return CreateTableRequest.newBuilder()
         .setRequestId(target.getReplicationId())
         .setSchema(
@@ -137,6 +170,7 @@ public record ReplicationEndpoint(OperatorClient client, List<Address> seeds, St
                     ReplicaSource.newBuilder()
                         .setReplicationId(target.getReplicationId())
                         .addAllSeeds(formatSeeds())
+                        .setCommandId(commandId)
                         .setIsChained(schema.hasReplicaSource())
                         .setTableName(tableName)))
         .addAllSplitKeys(selectSplitKeys(regions.stream().map(RegionInfo::startKey).toList()))

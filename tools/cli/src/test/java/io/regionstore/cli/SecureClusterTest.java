@@ -89,6 +89,26 @@ class SecureClusterTest {
   }
 
   @Test
+  void deniedReplicationEnablesNoChangeStream() {
+    cluster.executeAs("admin", "table create unreplicated --family f").expectSuccess();
+    cluster.createClient("replica-owner", "denied-replica admin");
+    String command =
+        "replication create unreplicated --target-table denied-replica --target-seeds %s --target-credential %s"
+            .formatted(
+                cluster.getProcesses().formatSeeds(), cluster.getClientDirectory("replica-owner"));
+
+    cluster.executeAs("admin", command).expectError(1, "permission denied");
+
+    assertThat(
+            cluster
+                .executeAs("admin", "table describe unreplicated --format json")
+                .expectJsonLines()
+                .getFirst()
+                .hasNonNull("change_retention"))
+        .isFalse();
+  }
+
+  @Test
   void onlyReplicaReportsAndTableAdministratorDropsReplication() {
     cluster.executeAs("admin", "table create replicated --family f").expectSuccess();
     cluster.createClient("replication", "replicated read");

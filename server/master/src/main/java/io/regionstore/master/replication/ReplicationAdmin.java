@@ -41,7 +41,7 @@ public final class ReplicationAdmin {
         });
   }
 
-  /** For an existing replica, it only updates the seeds of its source. */
+  /** For an existing replica, it only starts a new connection to its source. */
   public CompletableFuture<TableSchema> createReplica(CreateTableRequest request) {
     SchemaRules.checkTableName(request.getSchema().getName());
     ReplicaSource source = request.getSchema().getReplicaSource();
@@ -57,7 +57,8 @@ public final class ReplicationAdmin {
                         schema
                             .getReplicaSourceBuilder()
                             .clearSeeds()
-                            .addAllSeeds(source.getSeedsList());
+                            .addAllSeeds(source.getSeedsList())
+                            .setCommandId(source.getCommandId());
                       }
                     }));
   }

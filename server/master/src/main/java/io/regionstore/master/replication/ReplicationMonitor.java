@@ -29,6 +29,7 @@ import io.regionstore.protocol.ReportReplicaRequest;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.protocol.TableSchemaOrBuilder;
 import io.regionstore.region.replication.SourceClients;
+import io.regionstore.region.replication.SourceConnection;
 import io.regionstore.rpc.CurrentCaller;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
@@ -62,6 +63,16 @@ public final class ReplicationMonitor {
 
   private record Observation(ReplicationStatus status, long timeNanos) {}
 
+  /** {@code error} is empty after a success. */
+  private record ExchangeOutcome(SourceConnection connection, String error) {
+    /** A success also applies to a later connection with the same seeds. */
+    boolean appliesTo(ReplicaSource source) {
+      return error.isEmpty()
+          ? connection.seeds().equals(source.getSeedsList())
+          : connection.equals(SourceConnection.fromSource(source));
+    }
+  }
+
   private final MasterTerm term;
   private final MetadataStore store;
   private final MetadataState state;
@@ -72,12 +83,11 @@ public final class ReplicationMonitor {
   // All by replication id. Both sides of a replication can be in this cluster.
   private final Map<Long, Observation> ownReplicas = new HashMap<>();
   private final Map<Long, Observation> reportedReplicas = new HashMap<>();
-  private final Map<Long, CompletableFuture<Void>> lastExchanges = new HashMap<>();
 
-  /**
-   * Empty after a successful exchange with the source, and absent before the first one has ended.
-   */
-  private final Map<Long, String> exchangeErrors = new HashMap<>();
+  private final Map<SourceConnection, CompletableFuture<Void>> lastExchanges = new HashMap<>();
+
+  /** By replication id. Absent before the first exchange with the source has ended. */
+  private final Map<Long, ExchangeOutcome> exchangeOutcomes = new HashMap<>();
 
   private long clusterId;
 
@@ -224,15 +234,15 @@ public final class ReplicationMonitor {
     Observation observation = ownReplicas.get(source.getReplicationId());
     ReplicationStatus.Builder status =
         observation == null ? ReplicationStatus.newBuilder() : extrapolateLag(observation);
-    String exchangeError = exchangeErrors.get(source.getReplicationId());
+    ExchangeOutcome exchange = exchangeOutcomes.get(source.getReplicationId());
     if (schema.hasPromotedSource()) {
       status.clear().setState(State.PROMOTED).setCompletePosition(source.getCompletePosition());
     } else if (source.getIsStopped()) {
       status.setState(State.STOPPED).clearError();
-    } else if (exchangeError == null) {
-      status.setState(State.STARTING);
-    } else if (!exchangeError.isEmpty()) {
-      status.setState(State.FAILING).setError(exchangeError);
+    } else if (exchange == null || !exchange.appliesTo(source)) {
+      status.setState(State.STARTING).clearError();
+    } else if (!exchange.error.isEmpty()) {
+      status.setState(State.FAILING).setError(exchange.error);
     }
     return status
         .setReplicationId(source.getReplicationId())
@@ -312,13 +322,14 @@ public final class ReplicationMonitor {
             .map(TableRecord::getSchema)
             .filter(schema -> schema.hasReplicaSource() || schema.hasPromotedSource())
             .toList();
-    Set<Long> replicationIds =
+    Set<SourceConnection> connections =
         replicas.stream()
-            .map(schema -> getSource(schema).getReplicationId())
+            .map(schema -> SourceConnection.fromSource(getSource(schema)))
             .collect(Collectors.toSet());
-    clients.retainClients(replicationIds);
-    Stream.of(ownReplicas, lastExchanges, exchangeErrors)
-        .forEach(map -> map.keySet().retainAll(replicationIds));
+    clients.retainClients(connections);
+    lastExchanges.keySet().retainAll(connections);
+    Set<Long> replicationIds = connections.stream().map(SourceConnection::replicationId).collect(Collectors.toSet());
+    Stream.of(ownReplicas, exchangeOutcomes).forEach(map -> map.keySet().retainAll(replicationIds));
     // This also starts the timeout of each target that has yet to report.
     reportedReplicas
         .keySet()
@@ -427,9 +438,9 @@ public final class ReplicationMonitor {
 
   private void exchangeWithSource(TableSchema schema, SourceClients clients) {
     ReplicaSource source = getSource(schema);
-    long replicationId = source.getReplicationId();
+    SourceConnection connection = SourceConnection.fromSource(source);
     if (!term.isActive()
-        || !lastExchanges.getOrDefault(replicationId, Futures.completedVoid()).isDone()) {
+        || !lastExchanges.getOrDefault(connection, Futures.completedVoid()).isDone()) {
       return;
     }
     ReportReplicaRequest request =
@@ -439,7 +450,7 @@ public final class ReplicationMonitor {
             .setClusterId(clusterId)
             .build();
     lastExchanges.put(
-        replicationId,
+        connection,
         Futures.invoke(
                 () ->
                     clients
@@ -452,12 +463,7 @@ public final class ReplicationMonitor {
                         .thenCompose(_ -> adoptExtensions(schema, sourceSchema)))
             .handle(
                 (_, failure) -> {
-                  exchangeErrors.put(
-                      replicationId,
-                      failure == null
-                          ? ""
-                          : "the call to the source failed: "
-                              + Futures.unwrap(failure).getMessage());
+exchangeOutcomes.put(connection.replicationId(), new ExchangeOutcome(connection, failure == null ? "" : "the call to the source failed: " + Futures.unwrap(failure).getMessage()));
                   return null;
                 }));
   }

@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,7 @@ public final class Replicator {
   private final Set<Region> checkpointRegions = new LinkedHashSet<>();
   private final Map<Long, PageWindow> windowsByReplicationId = new HashMap<>();
   private CompletableFuture<Void> lastCheckpoint = Futures.completedVoid();
+  private Set<SourceConnection> lastConnections = Set.of();
   private long lastPeriodicCheckpointNanos;
   private boolean isChecking;
 
@@ -168,11 +170,15 @@ public final class Replicator {
     replicasByRegion
         .keySet()
         .removeIf(region -> !region.isOwned() || findReplicaSchema(region.getTableId()) == null);
-    var replicationIds = new HashSet<Long>();
+    var connections = new HashSet<SourceConnection>();
     for (long tableId : replicaTableIds) {
       TableSchema schema = findReplicaSchema(tableId);
       if (schema != null && Replicas.isFollowing(schema)) {
-        replicationIds.add(schema.getReplicaSource().getReplicationId());
+        SourceConnection connection = SourceConnection.fromSource(schema.getReplicaSource());
+        connections.add(connection);
+        if (!lastConnections.contains(connection)) {
+          clearErrors(tableId);
+        }
         host.regions().getRanges(tableId).getValues().stream()
             .filter(region -> region.isOnline() && !replicasByRegion.containsKey(region))
             .forEach(
@@ -183,8 +189,12 @@ public final class Replicator {
                         /* needsCommit= */ false));
       }
     }
-    clients.retainClients(replicationIds);
-    windowsByReplicationId.keySet().retainAll(replicationIds);
+    lastConnections = connections;
+    clients.retainClients(connections);
+    windowsByReplicationId
+        .keySet()
+        .retainAll(
+            connections.stream().map(SourceConnection::replicationId).collect(Collectors.toSet()));
     long intervalNanos =
         Math.max(
             MIN_CHECKPOINT_INTERVAL.toNanos(),
@@ -199,6 +209,12 @@ public final class Replicator {
                       .equals(replica.region().getRecord().getReplicaSegmentsList()))
           .forEach(this::requestCheckpoint);
     }
+  }
+
+  private void clearErrors(long tableId) {
+    replicasByRegion.values().stream()
+        .filter(replica -> replica.region().getTableId() == tableId)
+        .forEach(replica -> replica.followers().forEach(SegmentFollower::clearError));
   }
 
   private @Nullable TableSchema findReplicaSchema(long tableId) {

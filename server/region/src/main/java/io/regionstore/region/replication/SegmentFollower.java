@@ -87,6 +87,11 @@ final class SegmentFollower {
     return error;
   }
 
+  void clearError() {
+    hasFailed = false;
+    error = "";
+  }
+
   void startFollowing() {
     Optional<KeyRange> followedRange = ChangeCursors.findFollowedRange(segment.getCursor());
     if (followedRange.isEmpty()) {
@@ -313,8 +318,7 @@ final class SegmentFollower {
     }
     segment = next.build();
     sourceRegionId = result.getRegionId();
-    hasFailed = false;
-    error = "";
+    clearError();
   }
 
   private static void recordCertificate(

@@ -22,13 +22,11 @@ public final class SourceClients {
   /** After this long, an unreachable source becomes an error in the status. Attempts continue. */
   private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(10);
 
-  private record ClientKey(long replicationId, Duration operationTimeout) {}
-
-  private record SeededClient(List<String> seeds, OperatorClient client) {}
+  private record ClientKey(SourceConnection connection, Duration operationTimeout) {}
 
   private final Environment environment;
   private final Supplier<Transport> transportFactory;
-  private final Map<ClientKey, SeededClient> clientsByKey = new LinkedHashMap<>();
+  private final Map<ClientKey, OperatorClient> clientsByKey = new LinkedHashMap<>();
   private @Nullable Transport transport;
 
   /** {@code transportFactory} is called on first use, and again if it has thrown. */
@@ -47,10 +45,10 @@ public final class SourceClients {
   }
 
   private OperatorClient getClient(ReplicaSource source, Duration operationTimeout) {
-    var key = new ClientKey(source.getReplicationId(), operationTimeout);
-    SeededClient cached = clientsByKey.get(key);
-    if (cached != null && cached.seeds.equals(source.getSeedsList())) {
-      return cached.client;
+    var key = new ClientKey(SourceConnection.fromSource(source), operationTimeout);
+    OperatorClient cached = clientsByKey.get(key);
+    if (cached != null) {
+      return cached;
     }
     if (transport == null) {
       transport = transportFactory.get();
@@ -60,18 +58,15 @@ public final class SourceClients {
             .withOperationTimeout(operationTimeout);
     OperatorClient client =
         OperatorClient.fromClient(RegionStoreClient.create(environment, transport, options));
-    clientsByKey.put(key, new SeededClient(source.getSeedsList(), client));
-    if (cached != null) {
-      cached.client.close();
-    }
+    clientsByKey.put(key, client);
     return client;
   }
 
-  /** Closes the clients of all other replications. */
-  public void retainClients(Set<Long> replicationIds) {
+  /** Closes the clients of all other connections. */
+  public void retainClients(Set<SourceConnection> connections) {
     for (ClientKey key : List.copyOf(clientsByKey.keySet())) {
-      if (!replicationIds.contains(key.replicationId)) {
-        requireNonNull(clientsByKey.remove(key)).client.close();
+      if (!connections.contains(key.connection)) {
+        requireNonNull(clientsByKey.remove(key)).close();
       }
     }
   }

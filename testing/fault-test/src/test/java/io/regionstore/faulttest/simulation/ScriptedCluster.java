@@ -12,6 +12,9 @@ import io.regionstore.client.Row;
 import io.regionstore.client.Scan;
 import io.regionstore.client.Selection;
 import io.regionstore.client.TableDefinition;
+import io.regionstore.coordination.CoordinationStore;
+import io.regionstore.coordination.DeploymentCheck;
+import io.regionstore.coordination.DeploymentRecord;
 import io.regionstore.coordination.StoredMessages;
 import io.regionstore.master.store.MetadataRow;
 import io.regionstore.protocol.AdminMethods;
@@ -243,6 +246,17 @@ public final class ScriptedCluster {
   /** Returns a rule that counts the later requests of {@code method}. */
   public NetworkRule countRequests(RpcMethod<?, ?> method) {
     return simulation.getNetwork().delayMessages(NetworkRule.matchRequests(method), Duration.ZERO);
+  }
+
+  public void replaceClusterId() {
+    CoordinationStore store = cluster.startClientProcess("editor").getContext().coordinationStore();
+    assertThat(
+            await(
+                store.compareAndSet(
+                    DeploymentCheck.PATH,
+                    0,
+                    DeploymentRecord.newBuilder().setDeploymentId(2).build().toByteArray())))
+        .isTrue();
   }
 
   public static String getValue(Row row) {

@@ -5,9 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.client.ServerInfo;
 import io.regionstore.client.UndoMode;
-import io.regionstore.coordination.CoordinationStore;
-import io.regionstore.coordination.DeploymentCheck;
-import io.regionstore.coordination.DeploymentRecord;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
 import io.regionstore.faulttest.simulation.SimulatedCluster;
@@ -36,7 +33,7 @@ class ClusterIdentityTest {
   void clientChangesNothingInAnotherClusterWithEqualTables() {
     script.put("row", "first");
     script.cluster.getNodes().forEach(node -> node.getProcess().kill());
-    replaceClusterId();
+    script.replaceClusterId();
     script.cluster.healAll();
     assertThat(script.scanValues(TABLE)).containsExactly("first");
 
@@ -55,7 +52,7 @@ class ClusterIdentityTest {
   @Test
   void masterDoesNotRegisterRegionServerOfAnotherCluster() {
     Node server = script.findOwner("row");
-    replaceClusterId();
+    script.replaceClusterId();
 
     script.crashOwner("row");
     script.simulation.runFor(Duration.ofSeconds(10));
@@ -112,15 +109,4 @@ class ClusterIdentityTest {
   }
 
   /** Makes the processes that start from now on members of another cluster. */
-  private void replaceClusterId() {
-    CoordinationStore store =
-        script.cluster.startClientProcess("editor").getContext().coordinationStore();
-    assertThat(
-            script.await(
-                store.compareAndSet(
-                    DeploymentCheck.PATH,
-                    0,
-                    DeploymentRecord.newBuilder().setDeploymentId(2).build().toByteArray())))
-        .isTrue();
-  }
 }
