@@ -99,11 +99,16 @@ final class LsmRegionStore implements RegionStore {
 
   @Override
   public boolean mayExceedRowLimit(int length) {
-    long maxRowBytes = maxFileRowBytes + length;
+    return rowSizeLimit.isExceededBy(computeMaxStoredRowBytes() + length);
+  }
+
+  @Override
+  public long computeMaxStoredRowBytes() {
+    long maxRowBytes = maxFileRowBytes;
     for (int index = 0; index < sources.memtables().size(); index++) {
       maxRowBytes += sources.memtables().get(index).getMaxRowBytes();
     }
-    return rowSizeLimit.isExceededBy(maxRowBytes);
+    return maxRowBytes;
   }
 
   @Override

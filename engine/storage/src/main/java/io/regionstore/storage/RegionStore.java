@@ -54,6 +54,9 @@ public interface RegionStore {
       long maxProtectedTimestampMicros,
       ReadContext context);
 
+  /** Returns an upper bound on {@link #measureStoredRowBytes} for all rows. It does no I/O. */
+  long computeMaxStoredRowBytes();
+
   /** Returns the size of what is stored of a row, with its overwritten and expired cells. */
   long measureStoredRowBytes(byte[] key, ReadContext context);
 

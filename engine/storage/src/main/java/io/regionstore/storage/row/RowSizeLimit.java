@@ -3,6 +3,7 @@ package io.regionstore.storage.row;
 import io.regionstore.protocol.ByteText;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.ClusterTimes;
+import io.regionstore.protocol.Limits;
 import io.regionstore.protocol.MutationCursor;
 import io.regionstore.protocol.PackedMutations;
 import io.regionstore.protocol.RowEntryCursor;
@@ -31,6 +32,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowSizeLimit {
   private static final int SLACK_DIVISOR = 16;
+
+  /** The bound on a row's deltas under the highest limit that a cluster can have. */
+  public static final long MAX_STORED_ROW_BYTES =
+      Limits.MAX_ROW_BYTES + Limits.MAX_ROW_BYTES / SLACK_DIVISOR;
 
   private final LargeRowPacer pacer;
   private final long maxRowBytes;

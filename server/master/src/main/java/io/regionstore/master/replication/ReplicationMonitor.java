@@ -328,7 +328,8 @@ public final class ReplicationMonitor {
             .collect(Collectors.toSet());
     clients.retainClients(connections);
     lastExchanges.keySet().retainAll(connections);
-    Set<Long> replicationIds = connections.stream().map(SourceConnection::replicationId).collect(Collectors.toSet());
+    Set<Long> replicationIds =
+        connections.stream().map(SourceConnection::replicationId).collect(Collectors.toSet());
     Stream.of(ownReplicas, exchangeOutcomes).forEach(map -> map.keySet().retainAll(replicationIds));
     // This also starts the timeout of each target that has yet to report.
     reportedReplicas
@@ -463,7 +464,14 @@ public final class ReplicationMonitor {
                         .thenCompose(_ -> adoptExtensions(schema, sourceSchema)))
             .handle(
                 (_, failure) -> {
-exchangeOutcomes.put(connection.replicationId(), new ExchangeOutcome(connection, failure == null ? "" : "the call to the source failed: " + Futures.unwrap(failure).getMessage()));
+                  exchangeOutcomes.put(
+                      connection.replicationId(),
+                      new ExchangeOutcome(
+                          connection,
+                          failure == null
+                              ? ""
+                              : "the call to the source failed: "
+                                  + Futures.unwrap(failure).getMessage()));
                   return null;
                 }));
   }

@@ -2,6 +2,7 @@ package io.regionstore.region.replication;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.ByteString;
 import io.regionstore.client.ChangeStreamPage;
 import io.regionstore.protocol.ChangeCursor;
 import io.regionstore.protocol.ChangeCursors;
@@ -16,6 +17,7 @@ import io.regionstore.protocol.Replicas;
 import io.regionstore.protocol.SchemaProgress;
 import io.regionstore.protocol.TableSchema;
 import io.regionstore.region.core.HostContext;
+import io.regionstore.region.request.OversizedRowException;
 import io.regionstore.region.request.ReplicaAccess;
 import io.regionstore.runtime.EventLoop;
 import io.regionstore.runtime.Futures;
@@ -56,6 +58,9 @@ final class SegmentFollower {
 
   /** The oldest certificate whose head the segment has yet to reach. */
   private Optional<HeadCertificate> pendingCertificate = Optional.empty();
+
+  /** The row to copy once the cursor has been recovered. */
+  private @Nullable ByteString oversizedKey;
 
   private long sourceRegionId;
   private boolean needsCommit;
@@ -227,6 +232,11 @@ final class SegmentFollower {
       restartCopy(copyGeneration);
       return completedFuture(true);
     }
+    if (oversizedKey != null) {
+      copyRow(oversizedKey);
+      oversizedKey = null;
+      return completedFuture(true);
+    }
     if (Replicas.isAheadOfSchema(segment.getSchemaProgress(), schema)) {
       return Futures.sleep(loop, POLL_INTERVAL).thenApply(_ -> true);
     }
@@ -345,6 +355,24 @@ final class SegmentFollower {
         .setFamilyId(Math.max(progress.getFamilyId(), reached.getFamilyId()));
   }
 
+  /**
+   * Gives the row a segment of its own, which replaces it with the source's current state. Only the
+   * source knows which cells it has erased. The other rows keep their changes.
+   */
+  private void copyRow(ByteString key) {
+    ByteString nextKey = key.concat(ByteString.copyFrom(new byte[1]));
+    KeyRange range = KeyRange.of(segment.getCursor());
+    if (range.contains(nextKey)) {
+      divideSegment(
+          ChangeCursors.narrowCursor(segment.getCursor(), new KeyRange(nextKey, range.end())));
+    }
+    if (key.equals(range.start())) {
+      restartCopy(segment.getCopyGeneration());
+    } else {
+      divideSegment(Replicas.createCopyCursor(new KeyRange(key, nextKey)));
+    }
+  }
+
   private void divideSegment(ChangeCursor remainder) {
     var upper =
         new SegmentFollower(
@@ -387,7 +415,10 @@ final class SegmentFollower {
   }
 
   private void handleFailure(Throwable failure) {
-    if (replica.isFollowing()) {
+    if (Futures.unwrap(failure) instanceof OversizedRowException oversized) {
+      oversizedKey = oversized.getKey();
+      startFollowing();
+    } else if (replica.isFollowing()) {
       // A single timeout can mean a slow link.
       if (hasFailed) {
         error = Objects.toString(Futures.unwrap(failure).getMessage(), failure.toString());

@@ -2,6 +2,7 @@ package io.regionstore.region.request;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.ByteString;
 import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.CellSelection;
 import io.regionstore.protocol.ChangeCursor;
@@ -9,6 +10,9 @@ import io.regionstore.protocol.ChangeQuery;
 import io.regionstore.protocol.ChangeResult;
 import io.regionstore.protocol.DeleteRangeRequest;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.MutationCursor;
+import io.regionstore.protocol.MutationType;
+import io.regionstore.protocol.PackedChanges;
 import io.regionstore.protocol.ReadChangesRequest;
 import io.regionstore.protocol.Rejection;
 import io.regionstore.protocol.ReplicaClock;
@@ -27,6 +31,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import io.regionstore.storage.ReadContext;
+import io.regionstore.storage.row.RowSizeLimit;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -84,7 +89,8 @@ public final class ReplicaAccess {
 
   /**
    * Applies resolved row entries strictly in order, so a failure or a crash leaves a prefix of
-   * them. It does not wait for the log.
+   * them. It does not wait for the log. It fails with {@link OversizedRowException} at a change
+   * that would grow its row past {@link RowSizeLimit#MAX_STORED_ROW_BYTES}.
    */
   public CompletableFuture<Void> applyEntries(ByteWriter entries) {
     if (entries.getLength() == 0) {
@@ -102,7 +108,12 @@ public final class ReplicaAccess {
                     ReplicaAccess::createRejection,
                     batch),
             response -> response.getRejectionsCount() > 0)
-        .thenAccept(_ -> {});
+        .thenAccept(
+            _ -> {
+              if (batch.oversizedKey != null) {
+                throw new OversizedRowException(batch.oversizedKey);
+              }
+            });
   }
 
   /**
@@ -193,6 +204,7 @@ public final class ReplicaAccess {
     private final ByteWriter entries;
     private final RowEntryCursor entry = new RowEntryCursor();
     private int nextOffset;
+    private @Nullable ByteString oversizedKey;
 
     Batch(ByteWriter entries) {
       this.entries = entries;
@@ -215,15 +227,42 @@ public final class ReplicaAccess {
       handlers.applier.beginBatch(schema.getTableId());
       try {
         while (handlers.applier.getBatchBytes() < MAX_LOG_ENTRY_BYTES && entry.advance()) {
+          if (exceedsStoredRowLimit(context)) {
+            oversizedKey = ByteString.copyFrom(entry.copyKey());
+            break;
+          }
           handlers.applier.applyEntry(region, schema, entry, /* isResolved= */ true, context);
           nextOffset += entry.getLength();
         }
       } finally {
         handlers.applier.endBatch();
       }
-      return nextOffset < entries.getLength()
+      return nextOffset < entries.getLength() && oversizedKey == null
           ? null
           : completedFuture(WriteResponse.getDefaultInstance());
+    }
+
+    /**
+     * The source rewrites a row that reaches its limit, but not if its compactions keep the row
+     * small. The replica's may erase less. A copied row has no source position, and always fits.
+     */
+    private boolean exceedsStoredRowLimit(ReadContext context) {
+      long maxStoredBytes = RowSizeLimit.MAX_STORED_ROW_BYTES - entry.getMutationsLength();
+      return entry.getOperationTimeNanos() != PackedChanges.NO_SOURCE_POSITION
+          && region.getStore().computeMaxStoredRowBytes() > maxStoredBytes
+          && !deletesRow()
+          && region.getStore().measureStoredRowBytes(entry.copyKey(), context) > maxStoredBytes;
+    }
+
+    private boolean deletesRow() {
+      var mutation = new MutationCursor();
+      mutation.reset(entry.getArray(), entry.getMutationsOffset(), entry.getMutationsLength());
+      while (mutation.advance()) {
+        if (mutation.getType() == MutationType.DELETE_ROW) {
+          return true;
+        }
+      }
+      return false;
     }
   }
 }

@@ -27,12 +27,23 @@ import java.util.concurrent.CompletableFuture;
 abstract class ReplicationScenario {
   static final Duration SETTLING_TIME = Duration.ofSeconds(3);
 
-  final ScriptedCluster source = new ScriptedCluster(1, ScriptedCluster.defineTable(), Map.of());
-  final Simulation simulation = source.simulation;
-  final ScriptedCluster target =
-      new ScriptedCluster(new SimulatedCluster(simulation, "remote-", Map.of(), 3));
-  final ReplicationEndpoint sourceEndpoint = source.cluster.createEndpoint("operator", TABLE);
-  final ReplicationEndpoint targetEndpoint = target.cluster.createEndpoint("operator", TABLE);
+  final ScriptedCluster source;
+  final Simulation simulation;
+  final ScriptedCluster target;
+  final ReplicationEndpoint sourceEndpoint;
+  final ReplicationEndpoint targetEndpoint;
+
+  ReplicationScenario() {
+    this(Map.of());
+  }
+
+  ReplicationScenario(Map<String, String> settings) {
+    source = new ScriptedCluster(1, ScriptedCluster.defineTable(), settings);
+    simulation = source.simulation;
+    target = new ScriptedCluster(new SimulatedCluster(simulation, "remote-", settings, 3));
+    sourceEndpoint = source.cluster.createEndpoint("operator", TABLE);
+    targetEndpoint = target.cluster.createEndpoint("operator", TABLE);
+  }
 
   /** Drops the messages from the source's owner of {@code key} to the target cluster. */
   NetworkRule dropMessagesFromOwner(String key) {
