@@ -13,3 +13,7 @@ A first attempt also discarded a success with the same seeds. `ReplicationTest` 
 **Cost.** The state is `starting` for about a second after a change of the seeds. Unreachable seeds still replace working ones, but the command then fails and names them.
 
 **Tests.** `ReplicaReconnectionTest`: `reportsNoErrorOfEarlierSeeds`, `reportsNoErrorFromBeforeRepetitionWithSameSeeds` and `reportsNoSuccessOfEarlierSeeds`.
+
+## What remains
+
+The command awaits only the master's contact, as the tester suspected. If the region servers cannot reach the source, it succeeds, and the state becomes `failing` after two of their timeouts. `ReplicaReconnectionTest#reportsFailureIfOnlyMasterReachesSource` shows that in the simulation. A fix needs each region server to report its first contact. There was no time to try it.

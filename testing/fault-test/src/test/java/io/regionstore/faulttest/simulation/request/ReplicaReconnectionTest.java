@@ -97,6 +97,24 @@ class ReplicaReconnectionTest extends ReplicationScenario {
     assertThat(source.getSchema().getChangeStreamId()).isNotZero();
   }
 
+  @Test
+  @Tag("expected-failure")
+  void reportsFailureIfOnlyMasterReachesSource() {
+    simulation
+        .getNetwork()
+        .dropMessages(
+            source
+                .cluster
+                .matchMessagesWith(target.cluster)
+                .and(message -> message.source().host().startsWith("remote-region-server")));
+
+    createReplica();
+
+    assertThat(awaitFirstState()).isEqualTo(State.COPYING);
+    simulation.runFor(FAILURE_DETECTION_TIME);
+    assertThat(getStatus(targetEndpoint).getState()).isEqualTo(State.FAILING);
+  }
+
   /** Returns the first state other than {@code STARTING}, as the command does. */
   private State awaitFirstState() {
     State state = getStatus(targetEndpoint).getState();
