@@ -248,6 +248,7 @@ public final class ScriptedCluster {
     return simulation.getNetwork().delayMessages(NetworkRule.matchRequests(method), Duration.ZERO);
   }
 
+  /** Makes the processes that start from now on members of another cluster. */
   public void replaceClusterId() {
     CoordinationStore store = cluster.startClientProcess("editor").getContext().coordinationStore();
     assertThat(

@@ -107,6 +107,4 @@ class ClusterIdentityTest {
         .transport()
         .call(server.getAddress(), method, request, Duration.ofSeconds(10));
   }
-
-  /** Makes the processes that start from now on members of another cluster. */
 }
