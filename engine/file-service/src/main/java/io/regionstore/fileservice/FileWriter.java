@@ -1,6 +1,7 @@
 package io.regionstore.fileservice;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * The only writer of one file. After any call has failed, every later one fails. {@code FENCED}
@@ -32,6 +33,13 @@ public interface FileWriter {
    * one. Servers that do not respond learn nothing.
    */
   CompletableFuture<Void> advanceCatalogVersions();
+
+  /**
+   * Sets what a log segment's writer asks before a failed append or barrier would leave it with one
+   * replica. If {@code condition} is true, it sends that call again, and stays open. {@code FENCED}
+   * always closes it.
+   */
+  void setRetryCondition(BooleanSupplier condition);
 
   /** Returns whether a replica has failed or lags, and a new file would get a better set. */
   boolean shouldReplace();

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -35,12 +36,12 @@ class RandomFaultTest {
   private static final int WRITER_COUNT = 3;
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void keepsEveryAcknowledgedAppend(boolean isForwarded) {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void keepsEveryAcknowledgedAppend(boolean isForwarded, boolean retriesCalls) {
     long acknowledgedBytes = 0;
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       try {
-        acknowledgedBytes += new Scenario(seed, isForwarded).run();
+        acknowledgedBytes += new Scenario(seed, isForwarded, retriesCalls).run();
       } catch (RuntimeException | AssertionError failure) {
         throw new AssertionError("seed=" + seed, failure);
       }
@@ -51,8 +52,8 @@ class RandomFaultTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void replaysExactlyFromSeed(boolean isForwarded) {
-    var first = new Scenario(1, isForwarded);
-    var second = new Scenario(1, isForwarded);
+    var first = new Scenario(1, isForwarded, /* retriesCalls= */ false);
+    var second = new Scenario(1, isForwarded, /* retriesCalls= */ false);
     first.run();
     second.run();
 
@@ -66,8 +67,10 @@ class RandomFaultTest {
     private final List<Segment> segments = new ArrayList<>();
     private final FileRepairer repairer;
     private final boolean isForwarded;
+    private final boolean retriesCalls;
 
-    Scenario(long seed, boolean isForwarded) {
+    Scenario(long seed, boolean isForwarded, boolean retriesCalls) {
+      this.retriesCalls = retriesCalls;
       this.isForwarded = isForwarded;
       cluster =
           new SimulatedFileCluster(
@@ -130,6 +133,7 @@ class RandomFaultTest {
     }
 
     private void startSegment(FileWriter writer, List<Client> recoverers) {
+      writer.setRetryCondition(() -> retriesCalls);
       var segment = new Segment(writer);
       segments.add(segment);
       segment.appendNext();

@@ -55,6 +55,9 @@ final class SegmentChain {
   /** The last segment of the last record that has been written and checked. */
   private @Nullable Segment lastListedSegment;
 
+  /** The segment whose writer has retried a call since the record was last read. */
+  private @Nullable Segment retryingSegment;
+
   private long releasedLsn;
   private long truncatedLsn;
   private boolean isCreating;
@@ -169,7 +172,10 @@ final class SegmentChain {
   void verifyRecord() {
     if (!isVerifyingRecord) {
       isVerifyingRecord = true;
-      finishStep(recordWriter.readOpenVersion(), "reading", () -> isVerifyingRecord = false);
+      finishStep(
+          recordWriter.readOpenVersion().thenRun(this::abandonRetryingSegment),
+          "reading",
+          () -> isVerifyingRecord = false);
     }
   }
 
@@ -213,9 +219,37 @@ final class SegmentChain {
               if (isClosed) {
                 writer.abandon();
               } else {
-                unlistedSegments.add(new Segment(writer));
+                var segment = new Segment(writer);
+                writer.setRetryCondition(() -> retainIfIrreplaceable(segment));
+                unlistedSegments.add(segment);
               }
             });
+  }
+
+  /**
+   * Returns whether the writer of {@code segment} must retry instead of closing. A new segment
+   * needs the coordinators, so the last usable one stays open until they respond.
+   */
+  private boolean retainIfIrreplaceable(Segment segment) {
+    List<Segment> usableSegments =
+        Stream.concat(Stream.ofNullable(getCurrent()), spares.stream())
+            .filter(candidate -> !candidate.hasFailed())
+            .toList();
+    if (!usableSegments.equals(List.of(segment))) {
+      return false;
+    }
+    retryingSegment = segment;
+    verifyRecord();
+    return true;
+  }
+
+  /** A closed writer records its final length, so that a recovery needs fewer of its replicas. */
+  private void abandonRetryingSegment() {
+    Segment segment = retryingSegment;
+    retryingSegment = null;
+    if (segment != null) {
+      segment.getWriter().abandon();
+    }
   }
 
   private CompletableFuture<Void> writeRecord() {

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Files with the contract of {@link FileService}, whose bytes and faults a test controls. */
@@ -244,6 +245,9 @@ final class InMemoryFiles {
     public CompletableFuture<Void> advanceCatalogVersions() {
       return file.catalogVersionSync;
     }
+
+    @Override
+    public void setRetryCondition(BooleanSupplier condition) {}
 
     @Override
     public long getUnreservedBytes() {

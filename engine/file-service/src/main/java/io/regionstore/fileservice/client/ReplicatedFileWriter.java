@@ -16,7 +16,6 @@ import io.regionstore.fileservice.wire.ForwardingPeer;
 import io.regionstore.fileservice.wire.NoContent;
 import io.regionstore.fileservice.wire.ServerStatus;
 import io.regionstore.fileservice.wire.WriterRequest;
-import io.regionstore.rpc.RpcMethod;
 import io.regionstore.runtime.BootClockReading;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.EventLoop;
@@ -30,6 +29,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +53,7 @@ final class ReplicatedFileWriter implements FileWriter {
   private static final int MAX_UNPACED_FILE_BYTES = 1 << 20;
 
   private static final Duration STORE_FILE_CALL_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   /** The owner of a writer. */
   interface Listener {
@@ -93,7 +95,7 @@ final class ReplicatedFileWriter implements FileWriter {
   /** Null unless forwarding is enabled for a log segment whose first of three replicas is local. */
   private final @Nullable ForwardedAppends forwardedAppends;
 
-  /** The replicas that have failed no call. */
+  /** The replicas that have not been dropped after a failed call. */
   private final List<ReplicaStream> replicas = new ArrayList<>();
 
   private final List<String> replicaFailures = new ArrayList<>();
@@ -102,6 +104,7 @@ final class ReplicatedFileWriter implements FileWriter {
   /** Bytes beyond the window, and the part of a store file that does not fill a chunk yet. */
   private final UnsentChunks unsentChunks;
 
+  private BooleanSupplier retryCondition = () -> false;
   private long appendedLength;
   private long sentLength;
   private long durableLength;
@@ -164,7 +167,7 @@ final class ReplicatedFileWriter implements FileWriter {
       if (forwardedAppends != null && calls.isEmpty()) {
         servers.stream().skip(1).map(this::describePeer).forEach(request::addForwardingPeers);
       }
-      calls.add(callReplica(replica, methods.create(), request.build()));
+      calls.add(dropOnFailure(replica, replica.call(methods.create(), request.build())));
     }
     return Quorum.awaitQuorum(calls, FileRecords.WRITE_QUORUM, methods.create().name())
         .exceptionallyCompose(this::failWithCloseReason);
@@ -235,6 +238,11 @@ final class ReplicatedFileWriter implements FileWriter {
   @Override
   public CompletableFuture<Void> advanceCatalogVersions() {
     return listener.advanceCatalogVersions().thenRun(() -> {});
+  }
+
+  @Override
+  public void setRetryCondition(BooleanSupplier condition) {
+    retryCondition = condition;
   }
 
   boolean isLogSegment() {
@@ -448,19 +456,13 @@ final class ReplicatedFileWriter implements FileWriter {
 
   /** Sends {@code request} to each replica that has not acknowledged it. */
   private void sendDirectly(AppendRequest request) {
-    int length = request.bytes().readableBytes();
-    long endOffset = request.offset() + length;
+    long endOffset = request.offset() + request.bytes().readableBytes();
     for (ReplicaStream replica : List.copyOf(replicas)) {
       if (replica.getDurableLength() >= endOffset) {
         continue;
       }
-      CompletableFuture<NoContent> call =
-          replica.call(methods.append(), request.withIncarnation(replica.getIncarnation()));
-      if (kind == FileKind.STORE_FILE) {
-        replica.getServer().getStoreFilePacer().trackAppend(length, call);
-      }
       Futures.handleOutcome(
-          call,
+          callAppend(replica, request.withIncarnation(replica.getIncarnation())),
           (response, failure) -> {
             if (failure != null) {
               dropReplica(replica, failure);
@@ -470,6 +472,18 @@ final class ReplicatedFileWriter implements FileWriter {
             }
           });
     }
+  }
+
+  private CompletableFuture<NoContent> callAppend(ReplicaStream replica, AppendRequest request) {
+    if (kind == FileKind.STORE_FILE) {
+      CompletableFuture<NoContent> call = replica.call(methods.append(), request);
+      replica.getServer().getStoreFilePacer().trackAppend(request.bytes().readableBytes(), call);
+      return call;
+    }
+    // A log's replica acknowledges a repeated append after its sync, and rejects one after a gap.
+    request.bytes().retain();
+    return callWithRetries(replica, () -> replica.call(methods.append(), request))
+        .whenComplete((_, _) -> request.bytes().release());
   }
 
   private void advanceDurableLength() {
@@ -495,8 +509,13 @@ final class ReplicatedFileWriter implements FileWriter {
     if (!isOpen()) {
       return rejectCall();
     }
+    return dropOnFailure(replica, callWithRetries(replica, () -> attemptBarrier(replica)));
+  }
+
+  private CompletableFuture<Void> attemptBarrier(ReplicaStream replica) {
     long sendNanos = loop.getMonotonicNanos();
-    return callReplica(replica, methods.barrier(), createWriterRequest(replica))
+    return replica
+        .call(methods.barrier(), createWriterRequest(replica))
         .thenAccept(response -> reportClock(replica, response, sendNanos));
   }
 
@@ -515,16 +534,53 @@ final class ReplicatedFileWriter implements FileWriter {
     }
   }
 
-  private <Q, R> CompletableFuture<R> callReplica(
-      ReplicaStream replica, RpcMethod<Q, R> method, Q request) {
-    return replica
-        .call(method, request)
-        .whenComplete(
-            (response, failure) -> {
-              if (failure != null) {
-                dropReplica(replica, Futures.unwrap(failure));
-              }
-            });
+  /** Repeats a failed {@code attempt} as {@link #setRetryCondition} describes. */
+  private <R> CompletableFuture<R> callWithRetries(
+      ReplicaStream replica, Supplier<CompletableFuture<R>> attempt) {
+    var result = new CompletableFuture<R>();
+    runAttempt(replica, attempt, result);
+    return result;
+  }
+
+  private <R> void runAttempt(
+      ReplicaStream replica, Supplier<CompletableFuture<R>> attempt, CompletableFuture<R> result) {
+    Futures.handleOutcome(
+        attempt.get(),
+        (response, failure) -> {
+          if (failure == null) {
+            result.complete(response);
+          } else if (shouldRetry(replica, failure)) {
+            replica.getServer().reportWriteFailure(replica.getIncarnation());
+            loop.schedule(
+                RETRY_DELAY,
+                () -> {
+                  if (isOpen()) {
+                    runAttempt(replica, attempt, result);
+                  } else {
+                    result.completeExceptionally(failure);
+                  }
+                });
+          } else {
+            result.completeExceptionally(failure);
+          }
+        });
+  }
+
+  private boolean shouldRetry(ReplicaStream replica, Throwable failure) {
+    return isOpen()
+        && StoreException.getCode(failure) != ErrorCode.FENCED
+        && replicas.size() == FileRecords.WRITE_QUORUM
+        && replicas.contains(replica)
+        && retryCondition.getAsBoolean();
+  }
+
+  private <R> CompletableFuture<R> dropOnFailure(ReplicaStream replica, CompletableFuture<R> call) {
+    return call.whenComplete(
+        (response, failure) -> {
+          if (failure != null) {
+            dropReplica(replica, Futures.unwrap(failure));
+          }
+        });
   }
 
   private CompletableFuture<Void> failWithCloseReason(Throwable failure) {

@@ -182,6 +182,48 @@ class FencingTest {
   }
 
   @Test
+  void retriedCallsCompleteOnlyOnTwoReplicas() {
+    FileWriter writer = cluster.createLogSegment(client);
+    writer.setRetryCondition(() -> true);
+    cluster.simulation.getNetwork().dropMessages(NetworkRule.matchRequests(WRITER.append()));
+    cluster.nodes.subList(1, 3).forEach(other -> other.process.pause());
+    CompletableFuture<Void> firstAppend = writer.append(CONTENT, 0, 1);
+    CompletableFuture<Void> barrier = writer.confirmNotFenced();
+    cluster.runForSeconds(12);
+    assertThat(barrier).isNotDone();
+    assertThat(firstAppend).isNotDone();
+
+    cluster.simulation.getNetwork().healAll();
+    cluster.nodes.forEach(each -> each.process.resume());
+    // This append overtakes the retry of the first one.
+    CompletableFuture<Void> secondAppend = writer.append(CONTENT, 1, 1);
+    cluster.await(CompletableFuture.allOf(firstAppend, secondAppend, barrier));
+
+    client.process().kill();
+    Client recoverer = cluster.startClient();
+    assertThat(cluster.await(recoverer.files().fenceAndSeal(writer.getFileId()))).isEqualTo(2);
+    cluster.assertContent(recoverer, writer.getFileId(), CONTENT, 2);
+  }
+
+  @Test
+  void rejectsRetriedCallsAfterFence() {
+    FileWriter writer = cluster.createLogSegment(client);
+    writer.setRetryCondition(() -> true);
+    cluster.nodes.forEach(
+        each ->
+            cluster.simulation.getNetwork().partition(client.process().getAddress(), each.address));
+    CompletableFuture<Void> append = writer.append(CONTENT, 0, 1);
+    CompletableFuture<Void> barrier = writer.confirmNotFenced();
+    cluster.runForSeconds(12);
+    cluster.await(cluster.startClient().files().fenceAndSeal(writer.getFileId()));
+
+    cluster.simulation.getNetwork().healAll();
+
+    assertThat(cluster.awaitFailure(append).getCode()).isEqualTo(ErrorCode.FENCED);
+    assertThat(cluster.awaitFailure(barrier).getCode()).isEqualTo(ErrorCode.FENCED);
+  }
+
+  @Test
   void rejectsBarrierOfSealedFileWhoseReplicasMissedTheSeal() {
     FileWriter writer = cluster.createLogSegment(client);
     cluster.simulation.getNetwork().dropMessages(NetworkRule.matchRequests(WRITER.finish()));

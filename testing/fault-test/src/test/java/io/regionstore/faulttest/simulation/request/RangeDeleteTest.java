@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -169,6 +170,31 @@ class RangeDeleteTest {
     assertThat(script.await(increment)).isEqualTo(1);
     script.await(put);
     assertKeys("a", "c", "d", "y", "z");
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void servesOtherKeysIfOwnerIsDeclaredDeadWithoutCoordinators() {
+    CompletableFuture<Void> _ =
+        script
+            .runAtFailpoint(
+                owner,
+                Failpoint.RANGE_DELETE_FLUSHED,
+                () -> {
+                  script.simulation.getCoordination().setAvailable(false);
+                  owner.getProcess().pause();
+                })
+            .thenRun(
+                () ->
+                    script.simulation.schedule(Duration.ofSeconds(3), owner.getProcess()::resume));
+    CompletableFuture<Void> _ = startDelete();
+    script.simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(script.simulation.awaitFailure(script.table.get("y"), Duration.ofSeconds(40)))
+        .hasMessageContaining("is joining the cluster");
+
+    script.simulation.getCoordination().healAll();
+    assertThat(script.get("y")).isPresent();
   }
 
   @Test
