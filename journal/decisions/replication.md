@@ -49,7 +49,7 @@ The new fields need no feature level. A server of 0.4.0 keeps them unchanged, wh
 | Adopt rules at once, and refuse a promotion until the rows have arrived | In the disaster for which the replica exists, the cells are already gone |
 | Adopt the whole schema after all earlier changes | Changes do not name their schema version, and later ones need the new families |
 | Let rows run ahead of the schema | A promoted table would have writes of a retention version that it does not know |
-| **Add families at once, and hold each segment at the next retention version** | Chosen. A drop waits for the slowest segment, and a relaxed age limit starts its copy at once |
+| **Add families at once, and hold each segment at the next retention version** | Chosen. A drop waits for the slowest segment, and a relaxed age limit starts its copy at once, unless a tighter rule precedes it |
 
 None of the rejected options was built.
 

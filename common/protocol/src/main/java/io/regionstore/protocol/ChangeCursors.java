@@ -25,7 +25,7 @@ public final class ChangeCursors {
    * Returns the keys whose changes {@code cursor} follows, unless it has yet to copy all of them.
    */
   public static Optional<KeyRange> findFollowedRange(ChangeCursor cursor) {
-    if (!cursor.hasCopyKey()) {
+    if (!cursor.hasCopyKey() || cursor.getFollowsUncopiedKeys()) {
       return Optional.of(KeyRange.of(cursor));
     }
     return cursor.getCopyKey().equals(cursor.getStartKey())

@@ -16,7 +16,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -27,6 +29,9 @@ import java.util.stream.Stream;
  * that preceded them. Otherwise a row would lose cells before it has those that replace them.
  */
 final class SchemaAdoption {
+  /** The change of rules with which the retention version {@code version} began. */
+  private record RuleChange(int version, boolean relaxesAgeLimit, boolean canDestroyCells) {}
+
   private SchemaAdoption() {}
 
   /**
@@ -60,12 +65,8 @@ final class SchemaAdoption {
     }
     SchemaProgress progress = findSlowestProgress(segments);
     int ownVersion = schema.getRetiredRulesCount();
-    // The replica may have erased cells that the source keeps, so it copies every row again.
-    int relaxedVersion = findLastRelaxedVersion(source, ownVersion);
-    int retentionVersion =
-        Math.min(
-            source.getRetiredRulesCount(),
-            Math.max(relaxedVersion, progress.getRetentionVersion()));
+    List<RuleChange> changes = listRuleChanges(source, ownVersion);
+    int retentionVersion = selectRetentionVersion(changes, ownVersion, progress);
 
     var familiesById = new TreeMap<Integer, FamilySchema>();
     if (progress.getSchemaVersion() < source.getVersion()) {
@@ -90,7 +91,9 @@ final class SchemaAdoption {
         .setLastFamilyId(Math.max(schema.getLastFamilyId(), lastFamilyId))
         .clearRetiredRules()
         .addAllRetiredRules(source.getRetiredRulesList().subList(0, retentionVersion));
-    if (relaxedVersion > ownVersion) {
+    // The replica may have erased cells that the source keeps, so it copies every row again.
+    if (changes.stream()
+        .anyMatch(change -> change.relaxesAgeLimit() && change.version() <= retentionVersion)) {
       schema
           .getReplicaSourceBuilder()
           .setCopyGeneration(schema.getReplicaSource().getCopyGeneration() + 1);
@@ -132,23 +135,55 @@ final class SchemaAdoption {
         .build();
   }
 
-  /**
-   * Returns the last retention version that began by relaxing an age limit, or {@code ownVersion}.
-   */
-  private static int findLastRelaxedVersion(TableSchema source, int ownVersion) {
+  /** Returns the changes that followed {@code ownVersion}, oldest first. */
+  private static List<RuleChange> listRuleChanges(TableSchema source, int ownVersion) {
     var laterFamiliesById = new HashMap<Integer, FamilySchema>();
-    source.getFamiliesList().forEach(family -> laterFamiliesById.put(family.getFamilyId(), family));
+    Stream.concat(source.getDroppedFamiliesList().stream(), source.getFamiliesList().stream())
+        .forEach(family -> laterFamiliesById.put(family.getFamilyId(), family));
+    Set<Integer> currentIds =
+        source.getFamiliesList().stream()
+            .map(FamilySchema::getFamilyId)
+            .collect(Collectors.toSet());
+    var changes = new ArrayList<RuleChange>();
     for (int version = source.getRetiredRulesCount(); version > ownVersion; version--) {
       TableSchema earlier = source.getRetiredRules(version - 1).getRules();
-      if (SchemaRules.relaxesAgeLimit(
-          earlier, TableSchema.newBuilder().addAllFamilies(laterFamiliesById.values()))) {
-        return version;
+      TableSchema.Builder later = TableSchema.newBuilder();
+      TableSchema.Builder undropped = TableSchema.newBuilder();
+      for (FamilySchema family : earlier.getFamiliesList()) {
+        FamilySchema successor = laterFamiliesById.put(family.getFamilyId(), family);
+        if (successor != null) {
+          later.addFamilies(successor);
+          if (currentIds.contains(family.getFamilyId())) {
+            undropped.addFamilies(successor);
+          }
+        }
       }
-      earlier
-          .getFamiliesList()
-          .forEach(family -> laterFamiliesById.replace(family.getFamilyId(), family));
+      changes.add(
+          new RuleChange(
+              version,
+              SchemaRules.relaxesAgeLimit(earlier, undropped),
+              SchemaRules.canDestroyCells(earlier, later.build())));
     }
-    return ownVersion;
+    return changes.reversed();
+  }
+
+  /**
+   * Returns the version that every segment has reached or, since the replica erases cells until
+   * then, a later one that relaxes an age limit, if no change on the way can destroy a cell.
+   */
+  private static int selectRetentionVersion(
+      List<RuleChange> changes, int ownVersion, SchemaProgress progress) {
+    int selectedVersion = ownVersion;
+    for (RuleChange change : changes) {
+      boolean isReached = change.version() <= progress.getRetentionVersion();
+      if (!isReached && change.canDestroyCells()) {
+        break;
+      }
+      if (isReached || change.relaxesAgeLimit()) {
+        selectedVersion = change.version();
+      }
+    }
+    return selectedVersion;
   }
 
   /** Returns {@code families} with the rules that they had in {@code retentionVersion}. */

@@ -165,6 +165,11 @@ public final class SchemaRules {
                     .isPresent());
   }
 
+  /** Returns whether {@code next} may lack a cell that {@code current} keeps. */
+  public static boolean canDestroyCells(TableSchema current, TableSchema next) {
+    return DestructiveChanges.canDestroyCells(current, next);
+  }
+
   public static void checkRetiredRulesSize(TableSchemaOrBuilder schema) {
     checkArgument(
         schema.getRetiredRulesList().stream().mapToInt(RetiredRules::getSerializedSize).sum()

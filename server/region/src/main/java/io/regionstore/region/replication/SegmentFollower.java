@@ -229,7 +229,7 @@ final class SegmentFollower {
     TableSchema schema = replica.requireSchema();
     int copyGeneration = schema.getReplicaSource().getCopyGeneration();
     if (segment.getCopyGeneration() != copyGeneration) {
-      restartCopy(copyGeneration);
+      repeatCopy(copyGeneration);
       return completedFuture(true);
     }
     if (oversizedKey != null) {
@@ -250,7 +250,7 @@ final class SegmentFollower {
     if (!hasAdoptedHistory(schema.getReplicaSource(), page.schema().getMessage())) {
       return completedFuture(false);
     }
-    if (page.result().getIsExpired()) {
+    if (page.result().getIsExpired() || omitsUncopiedKeys(page)) {
       restartCopy(segment.getCopyGeneration());
       return completedFuture(true);
     }
@@ -280,6 +280,13 @@ final class SegmentFollower {
               recordPage(applied, barrier, requestTime, schema);
               return barrier.isPresent() || page.hasBacklog();
             });
+  }
+
+  /** A source of release 0.4.0, whose pages lack {@code may_interleave}, ignores the request. */
+  private static boolean omitsUncopiedKeys(ChangeStreamPage page) {
+    return page.queryCursor().hasCopyKey()
+        && page.queryCursor().getFollowsUncopiedKeys()
+        && !page.result().hasMayInterleave();
   }
 
   /** The master records a restart of the source before any row has a change from after it. */
@@ -389,12 +396,28 @@ final class SegmentFollower {
     upper.schedulePage(/* hasBacklog= */ true);
   }
 
+  /**
+   * Copies every row again. A range that has all changes before its cursor keeps applying them to
+   * all of its rows, so that those which wait for the copy reach each later rule too.
+   */
+  private void repeatCopy(int copyGeneration) {
+    ChangeCursor cursor = segment.getCursor();
+    if (cursor.hasCopyKey() && !cursor.getFollowsUncopiedKeys()) {
+      restartCopy(copyGeneration);
+    } else {
+      startCopy(
+          cursor.toBuilder().setCopyKey(cursor.getStartKey()).setFollowsUncopiedKeys(true).build(),
+          copyGeneration);
+    }
+  }
+
+  /** Skips to the source's newest change. A row stays as it is until the copy reaches it. */
   private void restartCopy(int copyGeneration) {
-    segment =
-        segment.toBuilder()
-            .setCursor(Replicas.createCopyCursor(KeyRange.of(segment.getCursor())))
-            .setCopyGeneration(copyGeneration)
-            .build();
+    startCopy(Replicas.createCopyCursor(KeyRange.of(segment.getCursor())), copyGeneration);
+  }
+
+  private void startCopy(ChangeCursor cursor, int copyGeneration) {
+    segment = segment.toBuilder().setCursor(cursor).setCopyGeneration(copyGeneration).build();
     pendingCertificate = Optional.empty();
     needsCommit = true;
   }

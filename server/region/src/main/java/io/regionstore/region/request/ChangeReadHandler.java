@@ -266,7 +266,7 @@ public final class ChangeReadHandler {
       } else {
         var page =
             new ChangePage(
-                next.hasCopyKey() ? new KeyRange(range.start(), next.getCopyKey()) : range,
+                ChangeCursors.findFollowedRange(next.build()).orElseThrow(),
                 schema.getChangeStreamId(),
                 region.listMemtablesWithRows(),
                 cursor.getNextChangeKey(),

@@ -8,9 +8,14 @@ import io.regionstore.client.BackupOptions;
 import io.regionstore.client.Retention;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.TableChange;
+import io.regionstore.protocol.ChangeResult;
+import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.ReadChangesResponse;
+import io.regionstore.protocol.ReplicationStatus;
 import io.regionstore.simulation.NetworkRule;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,6 +24,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules and the copies of a replica that has yet to receive some of its source's rows. */
 class LaggingReplicaTest extends ReplicationScenario {
+  private static final TableChange RELAXATION =
+      new TableChange.SetRetention("relaxed", Retention.KEEP_ALL);
+
   /** The large rows keep the replica between the change of the rule and the drop. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -54,39 +62,94 @@ class LaggingReplicaTest extends ReplicationScenario {
   /** The source has the row throughout. The large rows delay the copy of the last key. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @Tag("expected-failure")
   void keepsRowWhoseRuleTightensBesideRepeatedCopy(boolean tightensFirst) {
-    alterSource(new TableChange.AddFamily("relaxed", Retention.keepFor(Duration.ofDays(1))));
-    alterSource(new TableChange.AddFamily("tightened", Retention.KEEP_ALL));
-    source.await(source.table.put("z", "tightened", "q", "old"));
-    putLargeRows(/* rowCount= */ 40, /* valueBytes= */ 1 << 20);
-    createReplica();
-    simulation.runFor(Duration.ofMinutes(5));
-    assertThat(target.await(target.table.get("z"))).isPresent();
-    var relaxation = new TableChange.SetRetention("relaxed", Retention.KEEP_ALL);
-    limitLinkBandwidth(/* bytesPerSecond= */ 1 << 20);
+    replicateOldCellBehindLargeRows(/* rowCount= */ 40, Duration.ofMinutes(5));
     if (tightensFirst) {
-      dropMessagesFromOwner("z");
+      NetworkRule partition = dropMessagesFromOwner("z");
+      refreshRowAndTightenRule();
+      alterSource(RELAXATION);
+      assertRowStaysReadable(Duration.ofSeconds(10));
+      partition.remove();
     } else {
-      alterSource(relaxation);
+      alterSource(RELAXATION);
       simulation.runFor(Duration.ofSeconds(10));
+      refreshRowAndTightenRule();
     }
+    awaitBothRules();
 
-    source.await(source.table.put("z", "tightened", "q", "refreshed"));
-    alterSource(
-        new TableChange.SetRetention("tightened", Retention.keepFor(Duration.ofMinutes(4))));
-    source.put("a", "under the tightened rule");
-    if (tightensFirst) {
-      alterSource(relaxation);
+    target.assertRejected(target.admin.createSnapshot(TABLE, "incomplete"), "has not ended");
+    target.assertRejected(promoteTable(targetEndpoint), "has not ended");
+    assertRowStaysReadable(Duration.ofSeconds(90));
+    assertThat(getStatus(targetEndpoint).getCompletePosition()).isPositive();
+    assertEqualTables();
+  }
+
+  /** A new owner finds the changes that the uncopied keys have had since the last checkpoint. */
+  @Test
+  void returnsNoUncopiedRowToEarlierStateAfterCrash() {
+    replicateOldCellBehindLargeRows(/* rowCount= */ 16, Duration.ofSeconds(15));
+    alterSource(RELAXATION);
+    simulation.runFor(Duration.ofSeconds(5));
+    source.put("z", "first");
+    source.put("z", "second");
+    for (int step = 0; step < 300 && !target.readVersions("z").contains("second"); step++) {
+      simulation.runFor(Duration.ofMillis(100));
     }
+    simulation.runFor(Duration.ofMillis(100));
+    assertThat(getStatus(targetEndpoint).getState()).isEqualTo(ReplicationStatus.State.COPYING);
+
+    target.crashOwner("z");
+
+    for (int step = 0; step < 400; step++) {
+      assertThat(target.readVersions("z")).contains("second");
+      simulation.runFor(Duration.ofMillis(100));
+    }
+    assertEqualTables();
+  }
+
+  /** A source of release 0.4.0 sends no change of the keys that the copy has yet to reach. */
+  @Test
+  void copiesAgainFromSourceThatOmitsUncopiedKeys() {
+    replicateOldCellBehindLargeRows(/* rowCount= */ 16, Duration.ofSeconds(15));
+    var followsUncopiedKeys = new ArrayList<Boolean>();
+    simulation
+        .getNetwork()
+        .rewriteReplies(
+            DataMethods.READ_CHANGES,
+            response -> {
+              ReadChangesResponse.Builder rewritten = response.toBuilder();
+              for (ChangeResult.Builder result : rewritten.getResultsBuilderList()) {
+                followsUncopiedKeys.add(result.getCursor().getFollowsUncopiedKeys());
+                result.clearMayInterleave();
+              }
+              return rewritten.build();
+            });
+    alterSource(RELAXATION);
+    source.put("z", "new");
+    simulation.runFor(Duration.ofSeconds(40));
+
+    assertThat(followsUncopiedKeys).contains(true).endsWith(false);
+    assertEqualTables();
+  }
+
+  /** The source no longer has the change that has replaced the old cell. */
+  @Test
+  @Tag("expected-failure")
+  void keepsRowWhoseRuleTightensInPartitionThatOutlastsChangeRetention() {
+    alterSource(new TableChange.SetChangeRetention(Duration.ofMinutes(1)));
+    replicateOldCellBehindLargeRows(/* rowCount= */ 40, Duration.ofMinutes(5));
+    NetworkRule partition = source.cluster.partitionFrom(target.cluster);
+    refreshRowAndTightenRule();
+    source.await(source.admin.flushTable(TABLE));
+    simulation.runFor(Duration.ofSeconds(80));
+    partition.remove();
     simulation.runUntil(
-        () -> target.getSchema().getRetiredRulesCount() == 2, Duration.ofMinutes(1));
+        () -> target.getSchema().getRetiredRulesCount() == 1, Duration.ofMinutes(1));
     simulation.runFor(Duration.ofSeconds(1));
 
     assertThat(source.await(source.table.get("z"))).isPresent();
     assertThat(target.await(target.table.get("z"))).isEmpty();
     target.assertRejected(target.admin.createSnapshot(TABLE, "incomplete"), "has not ended");
-    target.assertRejected(promoteTable(targetEndpoint), "has not ended");
   }
 
   @Test
@@ -109,5 +172,37 @@ class LaggingReplicaTest extends ReplicationScenario {
     target.await(target.admin.createBackup(TABLE, directory, BackupOptions.DEFAULT));
     target.await(target.admin.restoreBackup(directory, "restored", BackupOptions.DEFAULT));
     assertThat(target.scanValues("restored")).containsExactly("value");
+  }
+
+  private void replicateOldCellBehindLargeRows(int rowCount, Duration age) {
+    alterSource(new TableChange.AddFamily("relaxed", Retention.keepFor(Duration.ofDays(1))));
+    alterSource(new TableChange.AddFamily("tightened", Retention.KEEP_ALL));
+    source.await(source.table.put("z", "tightened", "q", "old"));
+    putLargeRows(rowCount, /* valueBytes= */ 1 << 20);
+    createReplica();
+    simulation.runFor(age);
+    assertThat(target.await(target.table.get("z"))).isPresent();
+    limitLinkBandwidth(/* bytesPerSecond= */ 1 << 20);
+  }
+
+  private void refreshRowAndTightenRule() {
+    source.await(source.table.put("z", "tightened", "q", "refreshed"));
+    alterSource(
+        new TableChange.SetRetention("tightened", Retention.keepFor(Duration.ofMinutes(4))));
+    source.put("a", "under the tightened rule");
+  }
+
+  private void awaitBothRules() {
+    for (int step = 0; step < 60 && target.getSchema().getRetiredRulesCount() < 2; step++) {
+      assertRowStaysReadable(Duration.ofSeconds(1));
+    }
+    assertThat(target.getSchema().getRetiredRulesCount()).isEqualTo(2);
+  }
+
+  private void assertRowStaysReadable(Duration duration) {
+    for (int step = 0; step < duration.toMillis() / 100; step++) {
+      assertThat(target.await(target.table.get("z"))).isPresent();
+      simulation.runFor(Duration.ofMillis(100));
+    }
   }
 }
