@@ -206,16 +206,18 @@ One entry per bug: its trigger, its cause and the fix.
 - [A backup of a replica in its first copy lacks most rows](bugs/backup-of-copying-replica-lacks-rows.md)
 - [A backup reused a corrupt object, and prune removed the last intact backup](bugs/backup-reuses-object-that-is-corrupt-under-its-etag.md)
 - [A backup reused an object that the store could not read](bugs/backup-reuses-unreadable-object.md)
+- [A backup succeeded although its directory was detached meanwhile](bugs/backup-succeeds-after-directory-is-detached.md)
 - [A verified backup with a boundary of 4,097 bytes did not restore](bugs/backup-with-long-boundary-does-not-restore.md)
 - [One unreadable log page kept a coordinator out of the quorum](bugs/bad-sector-keeps-coordinator-out-of-quorum.md)
 - [A follower that is blocked in a write to a dead leader joins no election](bugs/blocked-follower-joins-no-election.md)
+- [A bulk import prunes a large row by an outdated version limit](bugs/bulk-import-prunes-by-outdated-version-limit.md)
 - [A bulk import failed on cells that later records replace](bugs/bulk-import-rejects-replaced-cells.md)
 - [A bulk writer's timed-out mutation overwrites a later acknowledged one](bugs/bulk-writer-reorders-row-after-unknown-outcome.md)
 - [Under a rate limit, `import` and Spark fail, and the Kafka sink resends](bugs/bulk-writers-fail-under-rate-limit.md)
 - [A server dies of SIGILL with the ahead-of-time cache of another CPU](bugs/cache-of-other-cpu-crashes-server.md)
 - [The recording of the ahead-of-time cache failed on busy CPUs](bugs/cache-training-fails-on-busy-cpus.md)
 - [A rebuilt file counted as under-replicated while a cached record listed its shard as pending](bugs/cached-pending-shard-counts-as-under-replicated.md)
-- [Backups of a chained replica go wrong beside processes of 0.4.0](bugs/chained-replica-backups-beside-release-0.4.md)
+- [Backups of a chained replica went wrong beside processes of 0.4.0](bugs/chained-replica-backups-beside-release-0.4.md)
 - [The last replica of a chain diverges after a change of a version limit](bugs/chained-replica-diverges-after-rule-change.md)
 - [The last replica of a chain reports missing writes as complete](bugs/chained-replica-ignores-first-hop.md)
 - [With a change stream, the metadata grew with the square of the splits](bugs/change-files-grow-with-square-of-splits.md)
@@ -286,6 +288,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A conditional write with a costly filter times out while its row is being written](bugs/costly-condition-starves-on-busy-row.md)
 - [Without a clock majority, a get with a costly filter returns an expired cell](bugs/costly-filter-returns-expired-cell.md)
 - [`createTable` fails while many other tables are dropped](bugs/creation-fails-beside-many-drops.md)
+- [A region server that is declared dead without a quorum of coordinators stops serving](bugs/dead-verdict-without-quorum-stops-regions.md)
 - [A declaration during another coordinator's copy left no quorum](bugs/declaration-during-copy-leaves-no-quorum.md)
 - [A delayed `DropRowRange` deleted rows that were written after its repetition](bugs/delayed-gateway-call-deletes-later-writes.md)
 - [A delayed prune deleted the files of a later, verified backup](bugs/delayed-prune-deletes-files-of-later-backup.md)
@@ -317,6 +320,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [The fault test could accept a diverged coordinator](bugs/fault-test-accepts-diverged-coordinator.md)
 - [A fenced server definitely denied a right that had been granted](bugs/fenced-server-denies-granted-right.md)
 - [A file server whose name had a slash ended repair and `check` permanently](bugs/file-server-name-with-slash-stops-repair.md)
+- [Without a quorum of coordinators, a pause of two file servers stopped all requests until the quorum returned](bugs/file-server-pause-stops-reads-without-quorum.md)
 - [A file server stayed failed after a temporary blank mount](bugs/file-server-stays-failed-after-blank-mount.md)
 - [The 100 ms test of a file server failure failed for one seed in six](bugs/file-server-test-measures-slow-coordinators.md)
 - [File servers returned from their mount points to old disks unchecked](bugs/file-servers-return-to-old-disks-unchecked.md)
@@ -381,12 +385,14 @@ One entry per bug: its trigger, its cause and the fix.
 - [A load beside an append was acknowledged and never read](bugs/load-beside-append-is-never-read.md)
 - [A load beside a few large rows blocks writes](bugs/load-beside-large-rows-blocks-writes.md)
 - [A load stayed half applied because of an unrelated row](bugs/load-is-rejected-for-unrelated-row.md)
+- [A load undoes a write that followed its deadline](bugs/load-undoes-write-after-its-deadline.md)
 - [A loaded server was evicted and fenced as stalled](bugs/loaded-server-is-fenced-as-stalled.md)
 - [With long keys, a compaction exhausts the heap of every region server](bugs/long-keys-exhaust-heap-in-compaction.md)
 - [A long error message turned NOT_FOUND or INVALID_ARGUMENT into INTERNAL](bugs/long-status-message-becomes-internal.md)
 - [A transfer that takes 8 s never completes within a timeout of 30 s](bugs/long-transfer-never-completes.md)
 - [One lost client machine blocked all reads of a gateway shard](bugs/lost-client-machine-blocks-gateway-reads.md)
 - [One lost response failed a backup job](bugs/lost-response-fails-backup-job.md)
+- [A lower `master.undo-period` drops undo snapshots before their listed expiry](bugs/lower-undo-period-drops-snapshots-early.md)
 - [Malformed JSON was aggregated](bugs/malformed-json-is-aggregated.md)
 - [A table of 256 families stalls its region server](bugs/many-families-stall-compaction-planning.md)
 - [A master whose large packets reach no region server keeps its term](bugs/master-keeps-term-behind-mtu-black-hole.md)
@@ -460,6 +466,8 @@ One entry per bug: its trigger, its cause and the fix.
 - [Regions stayed in a rack without their files, if the other rack had two file servers](bugs/rack-of-two-file-servers-strands-regions.md)
 - [A range compaction keeps a deleted value](bugs/range-compaction-keeps-deleted-value.md)
 - [A range delete of one large row starts no compaction](bugs/range-delete-of-a-large-row-is-not-compacted.md)
+- [A range delete starts after its deadline, and removes later puts](bugs/range-delete-starts-after-deadline.md)
+- [A range delete locks its keys while it waits for a throttled flush](bugs/range-delete-waits-for-throttled-flush.md)
 - [Range deletes starve a table's flush, so a snapshot hangs and an undo snapshot lacks rows](bugs/range-deletes-starve-flush.md)
 - [A load or range delete succeeds although it was divided between two tables](bugs/range-write-succeeds-across-two-tables.md)
 - [A rate-limited scan with a short timeout retries without a delay](bugs/rate-limited-read-ignores-retry-delay.md)
@@ -478,6 +486,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A region stays on a server that reaches no copy of its files](bugs/region-stays-in-rack-without-its-files.md)
 - [Batches that the gateway rejects keep their streams and exhaust the Java client's memory](bugs/rejected-batches-retain-client-memory.md)
 - [On full disks, a rejected drain led to a takeover that exhausted the reserve](bugs/rejected-drain-exhausts-reserve.md)
+- [A rejected `replication create` leaves a change stream on the source](bugs/rejected-replication-create-enables-stream.md)
 - [Raising an age limit returned rows that reads had omitted](bugs/relaxed-age-limit-returns-expired-rows.md)
 - [The remedy for a refused snapshot could erase the only intact coordinator](bugs/remedy-erases-the-intact-coordinator.md)
 - [A removed authority's server connections kept every right](bugs/removed-authority-keeps-server-connections.md)
@@ -487,18 +496,21 @@ One entry per bug: its trigger, its cause and the fix.
 - [When a corrected clock error recurs, an increment overwrites a live counter](bugs/repeated-clock-error-overwrites-counter.md)
 - [A repeated load applied twice, and undid later writes](bugs/repeated-load-applies-twice.md)
 - [A retried prune reported that it had removed nothing](bugs/repeated-prune-reports-no-removed-backup.md)
+- [A repeated `replication create` reports the state from before it](bugs/repeated-replication-create-reports-stale-state.md)
 - [The only loaded server kept its regions while it paused repeatedly](bugs/repeatedly-paused-server-keeps-busy-region.md)
 - [A replaced coordinator returned and voted beside its replacement](bugs/replaced-coordinator-votes-beside-its-replacement.md)
 - [A backup that replaces copies fails a running restore](bugs/replaced-copies-fail-running-restore.md)
 - [A replacement coordinator waited for a connection of its dead predecessor](bugs/replacement-waits-for-dead-connection.md)
 - [The replay of large log entries exhausted the heap at every restart](bugs/replay-of-large-entries.md)
 - [A replica keeps the extension of a jump that its source has undone](bugs/replica-keeps-extension-of-corrected-jump.md)
-- [A replica lacks a row while it copies again under a tighter rule](bugs/replica-lacks-row-beside-repeated-copy.md)
+- [A replica lacked a row while it copied again under a tighter rule](bugs/replica-lacks-row-beside-repeated-copy.md)
 - [`lag_ms` is too low during a catch-up](bugs/replica-lag-is-too-low.md)
 - [A replica misses a relaxation that was reverted](bugs/replica-misses-reverted-relaxation.md)
 - [On a slow link, a replica's copy never ends](bugs/replica-never-finishes-copy-on-slow-link.md)
+- [A replica never follows a source that has a new cluster id behind the same seeds](bugs/replica-never-follows-source-with-moved-coordinators.md)
 - [A replica of large values exhausts its region server's heap](bugs/replica-of-large-values-exhausts-heap.md)
 - [A copy omits the cells that an unconfirmed clock jump hides](bugs/replica-omits-cells-hidden-by-unconfirmed-time.md)
+- [A replica's row outgrows the row limit, and its region servers run out of heap](bugs/replica-row-outgrows-limit.md)
 - [A client reads and overwrites a table of another cluster](bugs/request-reaches-another-cluster.md)
 - [A requested split at an existing boundary was merged away](bugs/requested-split-at-existing-boundary-is-merged.md)
 - [A restart soon after a pause of the master dates puts ahead](bugs/restart-after-master-pause-sets-time-ahead.md)
@@ -519,9 +531,10 @@ One entry per bug: its trigger, its cause and the fix.
 - [A counter that was written during a clock jump is not erased](bugs/result-from-clock-jump-is-not-erased.md)
 - [A resumed job made an old snapshot the newest backup](bugs/resumed-backup-ranks-above-later-one.md)
 - [A resumed bulk import applies twice after a family was dropped](bugs/resumed-import-applies-twice-after-family-drop.md)
-- [A resumed bulk import applies twice once a record turns bad, or valid](bugs/resumed-import-applies-twice-after-record-turns-bad.md)
+- [A resumed bulk import applies twice if its rows have changed](bugs/resumed-import-applies-twice-after-record-turns-bad.md)
 - [A resumed import counts earlier rows as its own](bugs/resumed-import-counts-earlier-rows.md)
 - [A master that resumes sets the region servers' time back](bugs/resumed-master-sets-time-back.md)
+- [A resumed pruning removed backups that were added after its start](bugs/resumed-prune-removes-later-backups.md)
 - [After many retention changes, one scan gets servers declared dead](bugs/retention-changes-make-a-scan-stall-servers.md)
 - [A retried `createSnapshot` recreated a snapshot that was dropped during the call](bugs/retried-snapshot-returns-after-drop.md)
 - [A token and a replica miss a return to a copy that was taken after a downgrade](bugs/return-to-copy-after-downgrade-is-missed.md)
@@ -561,6 +574,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [The Kafka sink commits past a record whose dead letter has failed](bugs/sink-drops-record-when-dead-letter-fails.md)
 - [An outage exhausts the heap of the Kafka sink's worker](bugs/sink-exhausts-worker-heap-in-outage.md)
 - [The Kafka sink fails if a pause interrupts an assignment](bugs/sink-fails-after-interrupted-assignment.md)
+- [The Kafka sink mixes two records with the same key and timestamp](bugs/sink-mixes-records-with-same-timestamp.md)
 - [The Kafka sink rejects doubles that RapidJSON has printed](bugs/sink-rejects-doubles-with-inexact-last-digit.md)
 - [The Kafka sink rejects a real `-1`, and stores a changed one after a cast](bugs/sink-rejects-number-beside-unstored-one.md)
 - [The Kafka sink stores an unpaired surrogate as `?`](bugs/sink-replaces-unpaired-surrogate.md)
@@ -568,6 +582,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [The Kafka sink stalls after a resume with a full buffer](bugs/sink-stalls-after-resume-with-full-buffer.md)
 - [The Kafka sink stores one field's digits in another](bugs/sink-stores-digits-of-other-field.md)
 - [The Kafka sink stores `18446744073709551615` as `-1`](bugs/sink-stores-other-number-than-record.md)
+- [The Kafka sink stores what the converter has cast to a declared type](bugs/sink-stores-value-cast-to-declared-type.md)
 - [The Kafka sink swaps two records with the same key and timestamp](bugs/sink-writes-rows-of-revoked-partition.md)
 - [A time service that slews the clocks erases cells early](bugs/slewed-clocks-erase-cells.md)
 - [A correction in many steps expires puts early](bugs/slewed-correction-drops-lifetime-extensions.md)
@@ -583,6 +598,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [Some boots with clocks that are behind extend no lifetime](bugs/some-boots-behind-extend-no-lifetime.md)
 - [Spark ignores the options of a statement](bugs/spark-ignores-options-of-statement.md)
 - [A running Spark job fails while its seed restarts](bugs/spark-job-fails-while-seed-restarts.md)
+- [Spark misreads two columns whose names differ only in case](bugs/spark-misreads-columns-that-differ-in-case.md)
 - [Spark reads `72F` as 72.0](bugs/spark-reads-unfit-text-as-number.md)
 - [A Spark query failed if two string literals differed only in invalid UTF-8](bugs/spark-rejects-literals-with-invalid-utf8.md)
 - [A wrong clock on Spark's driver discards writes](bugs/spark-write-lost-with-wrong-driver-clock.md)
@@ -643,6 +659,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [An undo snapshot that was seconds old expired when the corrected time was confirmed](bugs/undo-snapshot-expires-when-clocks-are-corrected.md)
 - [An undo snapshot was dropped early, even to free 10 KB](bugs/undo-snapshot-is-dropped-early.md)
 - [An undo snapshot is dropped while a file server restarts](bugs/undo-snapshot-is-evicted-while-a-file-server-restarts.md)
+- [An undo snapshot lacks a load whose commit was delayed](bugs/undo-snapshot-lacks-load-with-delayed-commit.md)
 - [Undo snapshots filled the quota, and backups, restores and snapshots were rejected](bugs/undo-snapshots-block-backups.md)
 - [An undrop beside a drop restores an earlier table of that name](bugs/undrop-beside-drop-restores-earlier-table.md)
 - [A drop goes ahead while regions are unavailable, and undrop loses their writes](bugs/undrop-loses-writes-of-unavailable-regions.md)

@@ -1,7 +1,7 @@
 # Independent checks of the fixes after 0.4.0
 
 Models that wrote none of the fixes checked them on real processes, each for 30 to 60 minutes. All shared one overloaded machine, so their durations mean little.
-Each bug that they found has an entry in [bugs/](../README.md#bugs). Most finds of the latest testers are open.
+Each bug that they found has an entry in [bugs/](../README.md#bugs).
 
 ## Rolling upgrade
 
@@ -26,7 +26,7 @@ The 216 scripts of earlier bugs ran at `c3bc53c3` on shared CPUs, in their defau
 
 ## Mutants
 
-All 294 mutants ran at `c3bc53c3`, and four were not caught. One no longer compiled, one no longer removed its rule, and a second check covered the rule of another. The fourth's test was skipped, because the runner's copy lacked SeaweedFS. All four are caught after their repair.
+All 294 mutants ran at `c3bc53c3`, and four were not caught. One no longer compiled, one no longer removed its rule, and a second check covered the rule of another. The fourth's test was skipped, because the runner's copy lacked SeaweedFS. All four are caught after their repair. The 43 that were added or changed up to `68a487b2` were all caught at that commit.
 
 ## Long fault tests
 
@@ -48,14 +48,14 @@ These come from reading the code. None was reproduced.
 
 ### Backups, replication and loads
 
-- A snapshot takes the master's schema without waiting for its propagation, so a server with a delayed map could still [lose a row beside an alteration](../bugs/snapshot-loses-row-beside-table-alter.md).
-- A load's retry reports a repetition as a success before it checks for a pending drop, so after a delayed commit the undo snapshot could lack it.
-- `import --bulk` prunes a row above 32 MiB by the version limits from its start. If 0.4.0 has forgotten a load only in the region of its lowest key, a resumption applies it again in all regions.
-- A replica behind over 256 drops of changed families keeps all cells of the oldest ones. A replica behind one of 0.4.0 may have no `complete_until`, and then no backups, until that one is upgraded.
-- An unfinished `prune` in a copy of a cluster runs again after each return to that copy.
-- A restore's clone and `createReplica` send no drop count.
+- A replica behind over 256 drops of changed families keeps all cells of the oldest ones until it reaches their drops, so its reads could show cells that the source's last rule had hidden.
+- An unfinished `prune` in a copy of a cluster counts backups from its first listing, if it had not listed its location when the copy was taken.
+- A promoted replica has no record of earlier loads. `undrop` of a replica that was dropped during its first copy was not tried.
+- A restore fills the gaps of packed files with zeros, so it may write far more than its backup's size. `--max-rate` below `--parallelism` gives a directory job a chunk length of 0.
+- In a row within 9 bytes of 32 MiB, an overwrite of equal size was once rejected after a rule change.
+- A restore's clone and `createReplica` send no drop count, so after over 512 drops between two attempts they could recreate a dropped table.
 - A resumed import [can count earlier rows as its own](../bugs/resumed-import-counts-earlier-rows.md) after a merge, in its report.
-- Range deletes locked their keys for 2 to 3 s without an outage, and twice for over a minute in a restart on overloaded CPUs. That was seen, but not traced.
+- Range deletes twice locked their keys for over a minute in a restart on overloaded CPUs. A [likely cause](../bugs/range-delete-waits-for-throttled-flush.md) is fixed, but that duration was not reproduced.
 
 ### Clocks
 
@@ -66,7 +66,8 @@ These come from reading the code. None was reproduced.
 - A wrong replica on a file server of 0.4.0 cannot be verified, so each conversion builds and deletes all shards.
 - Small replay spills use a disk's last free bytes before its reserve file. In a third run, a disk that a coordinator shared fell from 12 MiB to 112 KiB for about a second, and then kept over 4 MiB. No coordinator failed in 150 s, but one that writes in that second could.
 - Once, a paused region server refused connections afterwards, with `master.failure-timeout=300s`. Its log was not kept.
-- The scrubber does not compare shards with their block checksums. A backup fails if each replica of one file is wrong in another block, although reads succeed.
+- The scrubber does not compare shards with their block checksums. A backup fails until `table compact` if each replica of one file is wrong in another block. That was reproduced, and loses nothing.
+- Once, a coordinator logged `ClosedByInterruptException` and reloaded from its disk. ZooKeeper may interrupt the write of `acceptedEpoch` when a leadership ends. No data was lost.
 - A master of 0.4.0 that takes over during a region's reassignment rejects that commit, and the owner then aborts its log.
 - A region that opens beside one with an unreadable log cannot split or move until that one has opened.
 - A deleted journal file blocks a file server's start on purpose, but with a confusing message.
@@ -74,7 +75,7 @@ These come from reading the code. None was reproduced.
 
 ### Clients and the gateway
 
-- A revocation in the Kafka sink does not wait for a cancelled attempt whose connection has broken, and that attempt may still apply.
+- In one run on overloaded CPUs, a Connect worker refused connections after a pause of 9 s. Its log was not kept.
 - A gateway of 0.4.0 rejected a query within 31 bytes of the limit that a newer one had prepared.
 - Under a byte limit, a large get delays small ones.
 - A client with any right can hold the gateway's memory pools over many connections.

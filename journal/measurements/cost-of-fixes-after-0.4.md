@@ -50,3 +50,23 @@ In commit `dcaa2f50`, each write first waits for the clocks of its log's file se
 | Split stall p99, ms | 62; 45; 39 | 57; 58; 54 | 1.27 |
 
 **Two of the three new runs missed the write p99 of 50 ms at 280,000 rows/s.** The barrier is the likely cause, but it was not measured alone. No operation failed, and no audit found a violation. The highest rate that now holds 50 ms is unknown.
+
+## Failovers
+
+0.4.0 and commit `273554e3` ran alternately, three times each, with one trial per scenario and run. Each followed a run of the main job at 280,000 rows/s on the same machine.
+
+```sh
+taskset -c 0-15 bin/regionstore fault-test recovery --rate 80000 --trials 1 --scenarios \
+  region-server-killed,region-server-paused,region-server-cut-off,master-killed-in-split,file-server-paused
+```
+
+| stall, ms | 0.4.0 | new | ratio of the medians |
+| --- | --- | --- | --- |
+| A region server is killed | 136; 140; 138 | 122; 125; 167 | 0.90 |
+| A region server pauses | 199; 233; 261 | 174; 214; 277 | 0.92 |
+| A region server is cut off | 398; 428; 663 | 409; 472; 491 | 1.10 |
+| The master is killed in a split | 139; 189; 305 | 131; 202; 185 | 0.98 |
+| A file server pauses | 13; 10; 26 | 20; 13; 32 | 1.48 |
+| Stolen CPU time of both runs, s | 1.2; 0.7; 114 | 161; 0.5; 6.7 | |
+
+The ranges overlap in every scenario, so three trials show no cost. The main job's audits of 29 million rows each found no violation. Its latencies were cut from the captured output.
