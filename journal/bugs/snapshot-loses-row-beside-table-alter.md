@@ -23,6 +23,15 @@ The tests are `SnapshotTest#endsWhileFamiliesKeepChanging`, `#endsIfFlushOutlast
 ## A server that had yet to learn of the alteration
 
 Reading found that a snapshot could start between an alteration's commit and its arrival at a region server. That server flushed the old cell, and took the new one while it still served both. The snapshot's schema hid the old cell.
-Now the flush waits until every server has the master's map or is fenced. So an unresponsive server can delay a snapshot of any table until its fence, and fails it after 20 s.
+Now the flush waits until every live server has the master's map. So an unresponsive server can delay a snapshot of any table until it is declared dead, and fails it after 20 s.
 
 `SnapshotTest#hasRowWhoseOwnerHasYetToLearnOfDrop` withholds the map from the heartbeats, and failed without the fix. Merely delayed heartbeats did not show the loss, and it was not reproduced on real processes. The mutant is `snapshot-awaits-schema`.
+
+## A dead server blocked the snapshots of other tables
+
+That wait at first included dead servers until their fence. An independent model tester killed a region server and two file servers of its log. `snapshot create` and `backup create` of a table on another server then each failed after 60 s.
+A dead server confirms no flush, and its regions reopen only after its fence, so the wait now omits it. On real processes both commands then took about 2 s.
+
+**Rejected.** Waiting only for the table's owners misses the target of a handover in transit, which needs only the schema that its source had.
+
+The test is `SnapshotTest#succeedsWhileDeadServerOfOtherTableIsUnfenced`.

@@ -18,6 +18,8 @@ final class SchemaBarrier {
   private final MapWaiters locationWaiters = new MapWaiters(this::isPropagated);
   private final MapWaiters schemaWaiters =
       new MapWaiters(mapVersion -> streamOutdatedServerIds(mapVersion).findAny().isEmpty());
+  private final MapWaiters liveSchemaWaiters =
+      new MapWaiters(mapVersion -> streamOutdatedLiveServerIds(mapVersion).findAny().isEmpty());
 
   SchemaBarrier(MasterTerm term, ServerRegistry registry) {
     this.term = term;
@@ -36,6 +38,19 @@ final class SchemaBarrier {
                     .formatted(streamOutdatedServerIds(mapVersion).limit(10).toList())));
   }
 
+  /** See {@link ServerMonitor#awaitMapOnLiveServers}. */
+  CompletableFuture<Void> awaitLiveSchemas(long mapVersion) {
+    return term.applyTimeout(
+        liveSchemaWaiters.addWaiter(mapVersion),
+        PROPAGATION_TIMEOUT,
+        () ->
+            new StoreException(
+                ErrorCode.UNAVAILABLE,
+                "serverIds=%s have not confirmed mapVersion=%d, and are not declared dead yet"
+                    .formatted(
+                        streamOutdatedLiveServerIds(mapVersion).limit(10).toList(), mapVersion)));
+  }
+
   /** See {@link ServerMonitor#awaitLocationsPropagated}. */
   CompletableFuture<Void> awaitLocations(long mapVersion) {
     return term.bind(locationWaiters.addWaiter(mapVersion));
@@ -45,6 +60,7 @@ final class SchemaBarrier {
   void completeWaiters() {
     locationWaiters.completeWaiters();
     schemaWaiters.completeWaiters();
+    liveSchemaWaiters.completeWaiters();
   }
 
   /** Returns the servers that can acknowledge requests with a map below {@code mapVersion}. */
@@ -53,10 +69,13 @@ final class SchemaBarrier {
         registry.getMapVersionsByUnfencedId().entrySet().stream()
             .filter(entry -> entry.getValue() < mapVersion)
             .map(Map.Entry::getKey),
-        registry.getSessions().stream()
-            .filter(
-                session -> session.getMapVersion() < mapVersion && registry.mayUseSchemas(session))
-            .map(ServerSession::getId));
+        streamOutdatedLiveServerIds(mapVersion));
+  }
+
+  private Stream<Long> streamOutdatedLiveServerIds(long mapVersion) {
+    return registry.getSessions().stream()
+        .filter(session -> session.getMapVersion() < mapVersion && registry.mayUseSchemas(session))
+        .map(ServerSession::getId);
   }
 
   private boolean isPropagated(long mapVersion) {

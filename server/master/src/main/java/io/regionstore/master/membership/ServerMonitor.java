@@ -391,6 +391,15 @@ public final class ServerMonitor {
     return barrier.awaitSchemas(publisher.getMap().getVersion());
   }
 
+  /**
+   * Completes once each server that {@link #callServer} can reach has the present map. It awaits no
+   * fence. Fails with {@code UNAVAILABLE} after a timeout.
+   */
+  public CompletableFuture<Void> awaitMapOnLiveServers() {
+    heartbeats.pushMap();
+    return barrier.awaitLiveSchemas(publisher.getMap().getVersion());
+  }
+
   /** See {@link FenceGate#openDuring}. */
   <T> CompletableFuture<T> fenceOnDemand(CompletableFuture<T> change) {
     return fenceGate.openDuring(change);

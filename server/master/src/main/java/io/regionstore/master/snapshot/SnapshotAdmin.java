@@ -199,15 +199,18 @@ public final class SnapshotAdmin {
         .thenApply(summary -> new Attempt(schema.getTableId(), summary));
   }
 
-  /** A server with an earlier schema could flush a row in a state that precedes the alteration. */
+  /**
+   * A server with an earlier schema could flush a row in a state that precedes the alteration. A
+   * dead server confirms no flush, and its regions reopen only after its fence.
+   */
   private CompletableFuture<Void> awaitSchemaPropagated() {
     return monitor
-        .awaitMapWithoutForcingFences()
+        .awaitMapOnLiveServers()
         .exceptionallyCompose(
             failure ->
                 Futures.fail(
                     ErrorCode.UNAVAILABLE,
-                    "a snapshot waits until every region server has the table's schema: "
+                    "a snapshot waits until every live region server has the table's schema: "
                         + Futures.unwrap(failure).getMessage()));
   }
 

@@ -169,6 +169,33 @@ class SnapshotTest {
   }
 
   @Test
+  void succeedsWhileDeadServerOfOtherTableIsUnfenced() {
+    script.put("a", "value");
+    Node otherServer = script.findOtherServer(script.findOwner("a"));
+    script.await(script.admin.createSnapshot(TABLE, "earlier"));
+    script.await(script.admin.cloneSnapshot("earlier", "other"));
+    long regionId = script.await(script.admin.listRegions("other")).getFirst().id();
+    script.await(script.admin.moveRegion(regionId, otherServer.getName()));
+    script.await(script.createClient().getAsyncTable("other").put("a", FAMILY, "q", "other"));
+    NetworkRule lostFences =
+        script
+            .simulation
+            .getNetwork()
+            .dropMessages(message -> message.method().name().contains("Fence"));
+    script.dropRelayedCalls();
+    otherServer.getProcess().kill();
+    script.simulation.runFor(Duration.ofSeconds(15));
+    assertThat(lostFences.getMatchCount()).isPositive();
+    script.put("b", "later");
+
+    script.await(script.admin.createSnapshot(TABLE, SNAPSHOT));
+
+    lostFences.remove();
+    script.await(script.admin.cloneSnapshot(SNAPSHOT, CLONE));
+    assertThat(script.scanValues(CLONE)).containsExactly("value", "later");
+  }
+
+  @Test
   void endsWhileFamiliesKeepChanging() {
     script
         .simulation
