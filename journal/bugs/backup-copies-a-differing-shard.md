@@ -22,8 +22,20 @@ A store file never changes, so a reader accepts another copy in its place if tha
 
 **Rejected.** A restore does not fail on a wrong block, because the backup may be the only copy of the other blocks. Reads of that block fail. Accepting any copy with intact blocks would accept another store file of the same size.
 
-**Cost.** One more CRC32C pass in each read of a copy. Release 0.4.0 cannot restore the earlier backups of a replaced copy, and no release can while that copy's checksum record in object storage is missing. A task on a region server of 0.4.0 still verifies no blocks.
+**Cost.** One more CRC32C pass in each read of a copy. Release 0.4.0 cannot restore the earlier backups of a replaced copy. A task on a region server of 0.4.0 still verifies no blocks.
 
 **On real processes.** In a backup of 0.4.0, one bit was inverted, and the name and the manifest got the new checksum. Before the fix, `verify` passed, and no restore equalled the table. Now `verify` fails, and after the next `create` both backups restore equal to the table, the new one also with the client of 0.4.0.
 
 **Tests.** `DifferingReplicaTest#replacesDifferingCopyThatReleasedVersionHasStored`, `#reportsDifferingCopyUntilBackupHasReplacedItInEarlierBackups` and `#restoresNoDifferingCopyInPlaceOfIntactOne`. The mutants are `backup-verifies-stored-blocks` and `backup-replacement-is-intact`.
+
+## An outage during `verify` made an earlier backup unrestorable
+
+An independent model tester found this regression on real processes. After a replacement in object storage, the store failed reads for 60 s during `verify`. The earlier backup then failed to restore, while `verify` passed it.
+
+**Cause.** A verification deletes the checksum record of a copy that it cannot read, so that the next backup replaces it. Only that record gave a restore the replacement's checksum. A verification of all backups uses the newest manifest of each file.
+
+**Fix.** A copy without a checksum takes that of the newest later manifest with its file, so a restore accepts what that verification passes, whoever has deleted the record. No manifest has the checksum if the replacing backup was cancelled. So a job also keeps the record of a copy that it knows as a replacement, unless it finds that copy corrupt.
+
+**Cost.** A job with `--number` reads later manifests while one of its files has no checksum. It skips those that it cannot read, and then rejects a replacement that only they describe. With `backup.reread-period` above 1, a backup can reuse an unreadable replacement until its next read is due. A replacement is still rejected if it has neither a record nor a later manifest, as after a cancelled backup and a verification on a server of 0.4.0, until a backup copies the file again.
+
+**Tests.** `DifferingReplicaTest#restoresEarlierBackupIfReplacementLacksChecksumRecord` and `#keepsOnlyChecksumOfReplacementDuringOutage`. The mutant is `backup-keeps-replacement-record`.

@@ -223,7 +223,8 @@ public abstract class BackupJob implements TaskObserver {
   /**
    * Fails with {@code CORRUPTED} unless {@code copy} has the checksum of {@code file}. It reads the
    * copy if {@code isReadRequired}, or if the storage's own checksum does not prove it unchanged. A
-   * read that fails a few times fails the call, and no later backup reuses the copy.
+   * read that fails a few times fails the call, and no later backup reuses the copy. A replacement
+   * that is merely unreadable keeps its record, which may be the only source of its checksum.
    */
   final CompletableFuture<Void> verifyCopy(
       StoredCopy copy, BackupFile file, boolean isReadRequired) {
@@ -239,7 +240,12 @@ public abstract class BackupJob implements TaskObserver {
     return host.tryTask(createVerificationTask(copy, file), this)
         .thenRun(() -> recordVerification(file))
         .exceptionallyCompose(
-            failure -> isCancelled() ? failedFuture(failure) : discardCopy(copy, failure));
+            failure ->
+                isCancelled()
+                        || (copy.isReplacementOf(file)
+                            && StoreException.getCode(failure) != ErrorCode.CORRUPTED)
+                    ? failedFuture(failure)
+                    : discardCopy(copy, failure));
   }
 
   /**
@@ -249,10 +255,48 @@ public abstract class BackupJob implements TaskObserver {
   final CompletableFuture<Void> useCopies(
       Set<StoreFileId> ids, Function<CopyInventory, CompletableFuture<Void>> action) {
     return io.runQuery(() -> CopyInventory.listCopies(storage, ids))
+        .thenCompose(inventory -> addLaterChecksums(inventory).thenApply(unused -> inventory))
         .thenCompose(
             inventory ->
                 Futures.invoke(() -> action.apply(inventory))
                     .exceptionallyCompose(failure -> checkForNewCopies(ids, inventory, failure)));
+  }
+
+  /**
+   * A copy that has replaced one with a wrong block can lose its checksum record. The newest
+   * manifest with that file then has its checksum, as in a verification of all backups.
+   */
+  private CompletableFuture<Void> addLaterChecksums(CopyInventory inventory) {
+    if (!spec.hasNumber()) {
+      return Futures.completedVoid();
+    }
+    return io.runQuery(
+            () ->
+                inventory.hasFileWithoutChecksum()
+                    ? List.copyOf(
+                        ManifestSummary.listManifests(storage)
+                            .tailMap(spec.getNumber(), /* inclusive= */ false)
+                            .descendingMap()
+                            .values())
+                    : List.<BackupStorage.StoredObject>of())
+        .thenCompose(
+            manifests ->
+                AsyncLoops.forEach(
+                    context.loop(), manifests, 1, manifest -> addChecksums(inventory, manifest)));
+  }
+
+  private CompletableFuture<Void> addChecksums(
+      CopyInventory inventory, BackupStorage.StoredObject manifest) {
+    checkNotCancelled();
+    return io.runTask(
+            () -> {
+              if (inventory.hasFileWithoutChecksum()) {
+                inventory.addMissingChecksums(readManifest(manifest).content());
+              }
+            })
+        // An earlier backup is the remedy for an unreadable manifest, so the job continues. It then
+        // rejects a replacement.
+        .exceptionally(failure -> null);
   }
 
   private CompletableFuture<Void> checkForNewCopies(

@@ -1,6 +1,7 @@
 package io.regionstore.backup;
 
 import io.regionstore.protocol.BackupFile;
+import io.regionstore.protocol.BackupManifest;
 import io.regionstore.runtime.StoreException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -81,6 +83,26 @@ final class CopyInventory {
                   file.getSizeBytes()));
     }
     return copy;
+  }
+
+  boolean hasFileWithoutChecksum() {
+    return copiesById.keySet().stream().anyMatch(this::lacksChecksum);
+  }
+
+  /** Takes the checksums of {@code manifest} for the files of which no copy has one. */
+  void addMissingChecksums(BackupManifest manifest) {
+    for (BackupFile file : manifest.getFilesList()) {
+      StoreFileId id = StoreFileId.of(manifest.getClusterId(), file);
+      List<StoredCopy> copies = copiesById.get(id);
+      if (copies != null && lacksChecksum(id)) {
+        copies.replaceAll(
+            copy -> new StoredCopy(copy.object(), OptionalInt.of(file.getChecksum()), null));
+      }
+    }
+  }
+
+  private boolean lacksChecksum(StoreFileId id) {
+    return getCopies(id).stream().allMatch(copy -> copy.checksum().isEmpty());
   }
 
   /** Returns whether a file still has a copy, and other copies than in {@code earlier}. */

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A copy of a store file, as a listing shows it.
  *
- * @param checksum from its key or its checksum record
+ * @param checksum from its key, its checksum record or, without either, a later manifest
  * @param recordKey the key of its checksum record, if it has one
  */
 record StoredCopy(
@@ -28,9 +28,14 @@ record StoredCopy(
     return BackupKeys.formatChecksumRecordKey(object.key(), verifiedChecksum, object.entityTag());
   }
 
+  /** Returns whether this copy has another checksum than a manifest states for {@code file}. */
+  boolean isReplacementOf(BackupFile file) {
+    return checksum.orElse(file.getChecksum()) != file.getChecksum();
+  }
+
   BackupObject toBackupObject(BackupFile file) {
     BackupObject.Builder result = BackupObject.newBuilder().setKey(object.key()).setFile(file);
-    if (checksum.orElse(file.getChecksum()) != file.getChecksum()) {
+    if (isReplacementOf(file)) {
       result.setReplacementChecksum(checksum.orElseThrow());
     }
     return result.build();

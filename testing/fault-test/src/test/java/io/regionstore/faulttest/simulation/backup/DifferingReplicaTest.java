@@ -7,20 +7,24 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.regionstore.client.BackupOptions;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
 import io.regionstore.faulttest.simulation.SimulatedCluster;
+import io.regionstore.faulttest.simulation.SimulatedObjectStore;
 import io.regionstore.fileservice.FileMethods;
 import io.regionstore.fileservice.disk.Page;
 import io.regionstore.fileservice.disk.ReplicaName;
 import io.regionstore.fileservice.erasure.ShardIds;
 import io.regionstore.runtime.Disk.DiskFile;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.StoreException;
 import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.Simulation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,6 +42,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas whose bytes are wrong under valid page checksums, as after a fault of memory. */
 class DifferingReplicaTest extends BackupFixture {
+  private static final URI LOCATION = URI.create("s3://backups/table");
   private static final String LOGGED_VALUE = "Zq8#kV0!mT";
   private static final Map<String, String> ERASURE_CODING_SETTINGS =
       Map.of(
@@ -238,6 +243,55 @@ class DifferingReplicaTest extends BackupFixture {
     script.await(script.admin.verifyBackups(directory, first));
     script.await(script.admin.restoreBackup(directory, RESTORED, first));
     assertThat(script.scanValues(RESTORED)).isEqualTo(expectedValues);
+  }
+
+  /** A verification deletes the record in an outage, and so does one on a server of 0.4.0. */
+  @Test
+  void restoresEarlierBackupIfReplacementLacksChecksumRecord() throws IOException {
+    SimulatedObjectStore objectStore = uploadBackupAndReplaceDifferingCopy();
+    objectStore.deleteObjects(objectStore.listKeys(".sum"));
+    objectStore.putObject("manifest-000003", ByteString.copyFromUtf8("corrupt"));
+
+    assertFirstUploadedBackupIsIntact();
+  }
+
+  @Test
+  void keepsOnlyChecksumOfReplacementDuringOutage() throws IOException {
+    SimulatedObjectStore objectStore = uploadBackupAndReplaceDifferingCopy();
+    // As after a backup that was cancelled before its commit.
+    objectStore.deleteObjects(List.of("manifest-000002"));
+    objectStore.setRequestListener(
+        request -> {
+          if (request.startsWith("GET files")) {
+            throw new StoreException(ErrorCode.UNAVAILABLE, "SlowDown");
+          }
+        });
+    var verification = script.admin.verifyBackups(LOCATION, BackupOptions.DEFAULT);
+    script.simulation.runFor(Duration.ofMinutes(2));
+    objectStore.setRequestListener(_ -> {});
+    awaitSlowOperation(verification);
+
+    assertFirstUploadedBackupIsIntact();
+  }
+
+  private SimulatedObjectStore uploadBackupAndReplaceDifferingCopy() throws IOException {
+    createBackupWithDifferingCopy();
+    SimulatedObjectStore objectStore = script.cluster.getObjectStore();
+    var paths = new ArrayList<>(listFiles(".store"));
+    paths.add(directory.resolve("manifest-000001"));
+    for (Path path : paths) {
+      objectStore.putObject(
+          directory.relativize(path).toString(), ByteString.copyFrom(Files.readAllBytes(path)));
+    }
+    script.await(script.admin.createBackup(TABLE, LOCATION, BackupOptions.DEFAULT));
+    return objectStore;
+  }
+
+  private void assertFirstUploadedBackupIsIntact() {
+    BackupOptions first = BackupOptions.DEFAULT.withNumber(1);
+    script.await(script.admin.restoreBackup(LOCATION, RESTORED, first));
+    assertThat(script.scanValues(RESTORED)).isEqualTo(expectedValues);
+    assertThat(script.await(script.admin.verifyBackups(LOCATION, first))).hasSize(1);
   }
 
   /** The backup may be the only copy of the other blocks. */
