@@ -6,8 +6,8 @@
 
 **Cause.** A snapshot that was taken under fast clocks would expire late, so the master also drops any that it has seen for a whole period. It used the current setting, not the snapshot's own period.
 
-**Fix.** Both rules now wait for the uptime that the snapshot has stored. A lower setting therefore frees no space of earlier snapshots: `snapshot drop` does that.
+**Fix.** That rule now also waits for the interval from the snapshot's creation to its expiry. A lower setting therefore frees no space of earlier snapshots: `snapshot drop` does that.
 
-**What remains.** A snapshot of 0.4.0 has no stored uptime. It is still dropped once one master has seen it for the lowered period, as in 0.4.0.
+**First attempt.** It waited for the uptime that the snapshot stores. The next tester showed on real processes that snapshots of 0.4.0, which have none, still went after 16 and 21 s instead of 100 s.
 
 **Test.** `UndoClockStepTest#snapshotLastsItsPeriodAfterSettingIsLowered`.

@@ -12,6 +12,7 @@ import io.regionstore.master.store.SnapshotRecord;
 import io.regionstore.master.term.AgeTracker;
 import io.regionstore.master.term.MasterSettings;
 import io.regionstore.master.term.MasterTerm;
+import io.regionstore.protocol.SnapshotSummary;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,30 +115,29 @@ public final class UndoExpirer {
         term.runInBackground(
             store.update(edit -> edit.putRow(MetadataRows.of(updated.build()))),
             "setting the expiry of an undo snapshot");
-      } else if (hasLastedItsPeriod(snapshot)
-          && (hasExpired(snapshot) || hasOutlivedUndoPeriod(snapshot))) {
+      } else if (hasExpired(snapshot) || hasOutlivedUndoPeriod(snapshot)) {
         dropSnapshot(snapshot);
       }
     }
   }
 
-  /** The uptime depends neither on errors of cluster time nor on a later change of the setting. */
-  private boolean hasLastedItsPeriod(SnapshotRecord snapshot) {
-    return snapshot.getExpiryUptimeMicros() <= clock.getUptimeMicros();
-  }
-
+  /** The uptime covers a snapshot that was taken while cluster time was behind. */
   private boolean hasExpired(SnapshotRecord snapshot) {
     return snapshot.getSummary().getExpiryTimeMicros()
-        <= clock.getSynchronizedTimes().erasureMicros();
+            <= clock.getSynchronizedTimes().erasureMicros()
+        && snapshot.getExpiryUptimeMicros() <= clock.getUptimeMicros();
   }
 
   /**
    * A snapshot that was taken while cluster time was ahead would otherwise expire late by that
-   * error.
+   * error. A setting that was lowered since then does not shorten its period.
    */
   private boolean hasOutlivedUndoPeriod(SnapshotRecord snapshot) {
-    Duration age = agesInTerm.getAge(snapshot.getSummary().getSnapshotId(), term.getNowNanos());
-    return age.compareTo(term.getSetting(MasterSettings.UNDO_PERIOD)) >= 0;
+    SnapshotSummary summary = snapshot.getSummary();
+    Duration age = agesInTerm.getAge(summary.getSnapshotId(), term.getNowNanos());
+    return age.compareTo(term.getSetting(MasterSettings.UNDO_PERIOD)) >= 0
+        && TimeUnit.MICROSECONDS.convert(age)
+            >= summary.getExpiryTimeMicros() - summary.getCreationTimeMicros();
   }
 
   private List<SnapshotRecord> listUndoSnapshots() {
