@@ -39,13 +39,13 @@ The revocation now also waits until every attempt with an unknown outcome has ex
 
 ## What remains
 
-The pause can begin between the last check and the write to the socket. A request that is delayed in the network can also outlive a session without a revocation, if that is shorter than the lease plus the operation timeout: 35 s, against Kafka's default of 45 s. That follows from the timeouts, and was not run.
+The pause can begin between the last check and the write to the socket. A request that is delayed in the network can also outlive a session without a revocation, if that is shorter than the lease plus the operation timeout: 35 s, against Kafka's default of 45 s. That follows from the timeouts, and was not run. [Other consumer settings](sink-late-request-outlives-membership.md) end a membership early too.
 Both need a fencing token that the servers check, and the store has none for clients.
 
 ## Cost
 
 A rebalance waits for attempts at an unresponsive server or on a broken connection, for at most the operation timeout. A task that writes makes one synchronous commit a second. It stops writing 5 s into an outage of its group's coordinator, or into a rebalance in which commits are refused, and then resends its buffer.
-Each attempt of a row reads both clocks twice. The throughput was not measured again.
+Each attempt of a row reads both clocks twice. [Slow commits stopped the sink](sink-writes-nothing-with-slow-commits.md), whose entry also has the throughput.
 
 ## Tests
 

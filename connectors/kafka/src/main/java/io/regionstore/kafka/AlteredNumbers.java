@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaAndValue;
 import org.apache.kafka.connect.data.Struct;
@@ -42,8 +43,10 @@ final class AlteredNumbers {
   private final Map<Double, BigDecimal> decimalsByConvertedValue = new HashMap<>();
 
   private final StoredPaths storedPaths;
+  private final SchemaEnvelopes envelopes;
 
-  AlteredNumbers(SinkRecord record, StoredPaths storedPaths) {
+  AlteredNumbers(SinkRecord record, StoredPaths storedPaths, SchemaEnvelopes envelopes) {
+    this.envelopes = envelopes;
     this.storedPaths = storedPaths;
     ConsumedRecords.findConsumedRecord(record)
         .ifPresent(
@@ -70,7 +73,7 @@ final class AlteredNumbers {
             && (schema.type() == Schema.Type.STRING || schema.type() == Schema.Type.BYTES))) {
       return;
     }
-    for (SchemaEnvelopes.Field field : SchemaEnvelopes.listFields(root, bytes)) {
+    for (SchemaEnvelopes.Field field : envelopes.listFields(root, bytes)) {
       Object alteredValue = findAlteredValue(field.type(), field.node());
       if (alteredValue != null && storedPaths.containsPath(field.path())) {
         literalsByConvertedValue.put(alteredValue, field.node().toString());
@@ -105,6 +108,7 @@ final class AlteredNumbers {
   private static @Nullable Number filterAlteredDecimal(JsonNode node, Number converted) {
     return node.isNumber()
             && Double.isFinite(converted.doubleValue())
+            && (converted.doubleValue() != 0 || node.decimalValue().signum() == 0)
             && (node.decimalValue().stripTrailingZeros().precision() <= MAX_DOUBLE_PRECISION
                 || fitsDouble(node.asText()))
         ? null
@@ -114,12 +118,23 @@ final class AlteredNumbers {
   /** Adds what Kafka's transformation {@code Cast} makes of an altered number. */
   private void addCastValues(Object converted, String literal) {
     literalsByConvertedValue.put(converted.toString(), literal);
-    if (converted instanceof Number integer
-        && !(converted instanceof Double || converted instanceof Float)) {
-      literalsByConvertedValue.put(integer.longValue(), literal);
-      literalsByConvertedValue.put(integer.doubleValue(), literal);
-      literalsByConvertedValue.put(integer.floatValue(), literal);
+    // An altered boolean is false, which Cast converts to and from 0.
+    Number number = converted instanceof Number convertedNumber ? convertedNumber : 0;
+    if (number.doubleValue() == 0) {
+      literalsByConvertedValue.put(false, literal);
     }
+    if (!(number instanceof Double)) {
+      literalsByConvertedValue.put(number.floatValue(), literal);
+    }
+    Stream.<Number>of(
+            number.byteValue(),
+            number.shortValue(),
+            number.intValue(),
+            number.longValue(),
+            number.floatValue(),
+            number.doubleValue())
+        .filter(cast -> cast.doubleValue() == number.doubleValue())
+        .forEach(cast -> literalsByConvertedValue.put(cast, literal));
   }
 
   /** A double does not tell from which of two different literals it was converted. */

@@ -1,7 +1,9 @@
 package io.regionstore.kafka;
 
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,22 +29,43 @@ final class OwnershipGuard {
     }
   }
 
-  private volatile @Nullable ClockReading leaseStart;
+  /** Both durations count from {@code start}. */
+  private record Lease(ClockReading start, Duration duration, Duration renewalDelay) {}
+
+  private final Duration maxLeaseDuration;
+  private volatile @Nullable Lease lease;
+
+  /** A slow confirmation extends its lease beyond {@link #LEASE_DURATION}, to this maximum. */
+  OwnershipGuard(Duration maxLeaseDuration) {
+    this.maxLeaseDuration = Collections.max(List.of(LEASE_DURATION, maxLeaseDuration));
+  }
 
   boolean isUnconfirmed() {
-    return !hasLeaseYoungerThan(LEASE_DURATION);
+    Lease current = lease;
+    return current == null || current.start.hasElapsed(current.duration);
   }
 
-  /** A confirmation counts from its start, since the process may be paused before its response. */
-  void confirmIfNeeded(BooleanSupplier confirmation) {
-    var start = new ClockReading(System.nanoTime(), System.currentTimeMillis());
-    if (!hasLeaseYoungerThan(RENEWAL_INTERVAL) && confirmation.getAsBoolean()) {
-      leaseStart = start;
+  /**
+   * A lease counts from the start of its confirmation, since the process may be paused before the
+   * response. The task consumes nothing during a confirmation, so the next one is due only after it
+   * has had as much time to consume. The lease covers all three intervals.
+   *
+   * @param confirmation takes its timeout, and returns whether the broker has confirmed
+   */
+  void confirmIfNeeded(Predicate<Duration> confirmation) {
+    Lease current = lease;
+    if (current != null && !current.start.hasElapsed(current.renewalDelay) && !isUnconfirmed()) {
+      return;
     }
-  }
-
-  private boolean hasLeaseYoungerThan(Duration maxAge) {
-    ClockReading start = leaseStart;
-    return start != null && !start.hasElapsed(maxAge);
+    var start = new ClockReading(System.nanoTime(), System.currentTimeMillis());
+    if (confirmation.test(maxLeaseDuration)) {
+      Duration latency = Duration.ofNanos(System.nanoTime() - start.monotonicNanos);
+      lease =
+          new Lease(
+              start,
+              Collections.min(
+                  List.of(maxLeaseDuration, LEASE_DURATION.plus(latency.multipliedBy(3)))),
+              latency.plus(Collections.max(List.of(RENEWAL_INTERVAL, latency))));
+    }
   }
 }

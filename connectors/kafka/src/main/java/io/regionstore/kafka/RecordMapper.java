@@ -31,6 +31,7 @@ final class RecordMapper {
   private final TimestampField timestampField;
   private final List<ColumnMapping> columns;
   private final StoredPaths storedPaths;
+  private final SchemaEnvelopes envelopes;
 
   /** The fields that become no cell if {@link #columns} is empty. */
   private final Set<String> excludedNames;
@@ -47,6 +48,7 @@ final class RecordMapper {
     storedPaths =
         StoredPaths.fromFields(
             Stream.concat(keyFields.stream(), cellFields), config.hasTransformation());
+    envelopes = new SchemaEnvelopes(config);
     excludedNames = new HashSet<>(config.getList(SinkConfig.KEY_FIELDS));
     excludedNames.add(config.getString(SinkConfig.TIMESTAMP_FIELD));
   }
@@ -65,7 +67,7 @@ final class RecordMapper {
       throw new DataException(
           "the record's value is null. To skip tombstones, use the transformation Filter with the predicate RecordIsTombstone");
     }
-    var alteredNumbers = new AlteredNumbers(record, storedPaths);
+    var alteredNumbers = new AlteredNumbers(record, storedPaths, envelopes);
     keyFields.forEach(field -> alteredNumbers.checkValue(field.findValue(record).value()));
     var mutation = RowMutation.create(createKey(record, alteredNumbers));
     long timestampMicros = timestampField.extractMicros(record);

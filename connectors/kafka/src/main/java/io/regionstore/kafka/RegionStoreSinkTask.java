@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes records asynchronously, and commits an offset only after all rows before it are
- * acknowledged, and all invalid records before it are in the dead letter topic. Only a revocation
- * blocks for long, for at most one operation timeout. With a full buffer, the task pauses its
- * partitions, so its consumer stays in the group during an outage of any length.
+ * acknowledged, and all invalid records before it are in the dead letter topic. A revocation blocks
+ * for at most one operation timeout, and a commit for at most one lease. With a full buffer, the
+ * task pauses its partitions, so its consumer stays in the group during an outage of any length.
  */
 public final class RegionStoreSinkTask extends SinkTask {
   private static final Duration CAPACITY_TIMEOUT = Duration.ofSeconds(1);
@@ -54,11 +54,11 @@ public final class RegionStoreSinkTask extends SinkTask {
   /** Sends no request, so a task also starts while the cluster is down. */
   @Override
   public void start(Map<String, String> properties) {
-    var config = new SinkConfig(properties);
+    var config = new SinkConfig(properties, WorkerProperties.findConfig(context));
     var mapper = new RecordMapper(config);
     var client = RegionStoreClient.connect(config.createClientOptions());
     WorkerConsumer consumer = WorkerConsumer.findConsumer(context);
-    var ownership = new OwnershipGuard();
+    var ownership = new OwnershipGuard(config.computeMaxLeaseDuration());
     var buffer =
         new WriteBuffer(
             OperatorClient.fromClient(client),
@@ -93,7 +93,7 @@ public final class RegionStoreSinkTask extends SinkTask {
     WriteBuffer buffer = session.buffer;
     session.polls.cancelWakeUp();
     List<SinkRecord> acceptedRecords = session.rebalances.handlePut(records);
-    session.ownership.confirmIfNeeded(() -> tryCommitBefore(acceptedRecords));
+    session.ownership.confirmIfNeeded(timeout -> tryCommitBefore(acceptedRecords, timeout));
     for (SinkRecord record : acceptedRecords) {
       try {
         buffer.addRow(record, session.mapper.createMutation(record));
@@ -155,7 +155,7 @@ public final class RegionStoreSinkTask extends SinkTask {
   }
 
   /** Returns whether the broker has accepted a commit of what precedes the unwritten records. */
-  private boolean tryCommitBefore(List<SinkRecord> records) {
+  private boolean tryCommitBefore(List<SinkRecord> records, Duration timeout) {
     WorkerConsumer consumer = requireNonNull(session).consumer;
     if (consumer == null) {
       return true;
@@ -169,7 +169,7 @@ public final class RegionStoreSinkTask extends SinkTask {
     }
     Map<TopicPartition, OffsetAndMetadata> offsets = filterOffsets(pendingOffsets);
     // The consumer sends no request for an empty commit.
-    return !offsets.isEmpty() && consumer.tryCommit(offsets);
+    return !offsets.isEmpty() && consumer.tryCommit(offsets, timeout);
   }
 
   private Map<TopicPartition, Long> findPendingOffsets() {

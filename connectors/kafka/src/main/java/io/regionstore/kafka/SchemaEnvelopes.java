@@ -1,14 +1,21 @@
 package io.regionstore.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
-/** Reads the JSON with a schema and a payload that {@code JsonConverter} expects by default. */
+/**
+ * Reads the JSON with a schema and a payload that {@code JsonConverter} expects by default, or the
+ * bare payload of a schema in its property {@code schema.content}.
+ */
 final class SchemaEnvelopes {
   private static final ObjectReader READER =
       new ObjectMapper().reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
@@ -21,14 +28,36 @@ final class SchemaEnvelopes {
    */
   record Field(String path, String type, JsonNode node) {}
 
-  private SchemaEnvelopes() {}
+  private final Map<String, JsonNode> configuredSchemasByRoot;
+
+  SchemaEnvelopes(SinkConfig config) {
+    configuredSchemasByRoot =
+        Map.of(
+            RecordField.KEY, parseSchema(config, "key.converter"),
+            RecordField.VALUE, parseSchema(config, "value.converter"));
+  }
+
+  /** Returns a missing node if the converter has no {@code schema.content}. */
+  private static JsonNode parseSchema(SinkConfig config, String converterProperty) {
+    try {
+      return READER.readTree(config.getSchemaContent(converterProperty));
+    } catch (IOException notJson) {
+      // The property belongs to another converter, since JsonConverter has not rejected it.
+      return MissingNode.getInstance();
+    }
+  }
 
   /** Returns the non-null fields in the part {@code root}, or none if it is no such JSON. */
-  static List<Field> listFields(String root, byte[] bytes) {
+  List<Field> listFields(String root, byte[] bytes) {
     var fields = new ArrayList<Field>();
     try {
-      JsonNode envelope = READER.readTree(bytes);
-      addFields(root, envelope.path("schema"), envelope.path("payload"), fields);
+      JsonNode json = READER.readTree(bytes);
+      JsonNode configuredSchema = requireNonNull(configuredSchemasByRoot.get(root));
+      if (configuredSchema.isMissingNode()) {
+        addFields(root, json.path("schema"), json.path("payload"), fields);
+      } else {
+        addFields(root, configuredSchema, json, fields);
+      }
     } catch (IOException | NumberFormatException notJson) {
       // Another converter has read these bytes.
     }

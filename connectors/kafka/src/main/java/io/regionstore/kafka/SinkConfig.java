@@ -6,8 +6,10 @@ import io.regionstore.client.ClientOptions;
 import io.regionstore.rpc.Credential;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
@@ -30,8 +32,23 @@ final class SinkConfig extends AbstractConfig {
   static final String BUFFER_BYTES = "regionstore.buffer.bytes";
   static final String OPERATION_TIMEOUT = "regionstore.operation.timeout.ms";
 
+  /** Kafka's default, and under the group protocol {@code consumer} a broker's minimum. */
+  private static final int SESSION_TIMEOUT_MILLIS = 45_000;
+
+  /** A broker's default under the group protocol {@code consumer}. */
+  private static final int HEARTBEAT_INTERVAL_MILLIS = 5_000;
+
+  private static final int MAX_POLL_INTERVAL_MILLIS = 300_000;
+
+  private final @Nullable AbstractConfig workerConfig;
+
   SinkConfig(Map<String, String> properties) {
+    this(properties, /* workerConfig= */ null);
+  }
+
+  SinkConfig(Map<String, String> properties, @Nullable AbstractConfig workerConfig) {
     super(createDefinition(), properties, /* doLog= */ false);
+    this.workerConfig = workerConfig;
   }
 
   static ConfigDef createDefinition() {
@@ -125,6 +142,45 @@ final class SinkConfig extends AbstractConfig {
         && aliases.stream()
             .map(alias -> properties.get("transforms." + alias + ".type"))
             .anyMatch(type -> !"org.apache.kafka.connect.transforms.Filter".equals(type));
+  }
+
+  /**
+   * Returns the schema that {@code JsonConverter} applies to records without an envelope, or "".
+   *
+   * @param converterProperty {@code key.converter} or {@code value.converter}
+   */
+  String getSchemaContent(String converterProperty) {
+    AbstractConfig source =
+        workerConfig == null || originals().get(converterProperty) != null ? this : workerConfig;
+    Map<String, Object> properties = source.originalsWithPrefix(converterProperty + ".");
+    return "false".equalsIgnoreCase(getText(properties, "schemas.enable", true))
+        ? ""
+        : getText(properties, "schema.content", "");
+  }
+
+  /**
+   * Returns for how long after the start of an accepted commit a request can be sent, and still
+   * expire before the consumer's membership times out. At most zero if that is unknown or never.
+   */
+  Duration computeMaxLeaseDuration() {
+    if (workerConfig == null) {
+      return Duration.ZERO;
+    }
+    var properties = new HashMap<>(workerConfig.originalsWithPrefix("consumer."));
+    properties.putAll(originalsWithPrefix("consumer.override."));
+    // Only in the classic protocol does a commit restart the session.
+    long sessionMillis =
+        "consumer".equalsIgnoreCase(getText(properties, "group.protocol", "classic"))
+            ? SESSION_TIMEOUT_MILLIS - HEARTBEAT_INTERVAL_MILLIS
+            : Long.parseLong(getText(properties, "session.timeout.ms", SESSION_TIMEOUT_MILLIS));
+    long pollIntervalMillis =
+        Long.parseLong(getText(properties, "max.poll.interval.ms", MAX_POLL_INTERVAL_MILLIS));
+    return Duration.ofMillis(
+        Math.min(sessionMillis, pollIntervalMillis) - getInt(OPERATION_TIMEOUT));
+  }
+
+  private static String getText(Map<String, Object> properties, String name, Object defaultValue) {
+    return Objects.requireNonNullElse(properties.get(name), defaultValue).toString().strip();
   }
 
   ClientOptions createClientOptions() {

@@ -71,11 +71,11 @@ final class WorkerConsumer {
   }
 
   /** The broker accepts a commit only from a present member of the group. */
-  boolean tryCommit(Map<TopicPartition, OffsetAndMetadata> offsets) {
+  boolean tryCommit(Map<TopicPartition, OffsetAndMetadata> offsets, Duration timeout) {
     return tryRequest(
             "confirm that the task still owns its partitions",
             () -> {
-              consumer.commitSync(offsets, REQUEST_TIMEOUT);
+              consumer.commitSync(offsets, timeout);
               return offsets;
             })
         .isPresent();

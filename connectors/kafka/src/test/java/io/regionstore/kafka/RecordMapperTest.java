@@ -10,6 +10,8 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.connect.data.Date;
 import org.apache.kafka.connect.data.Decimal;
 import org.apache.kafka.connect.data.Schema;
@@ -18,11 +20,14 @@ import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.data.Time;
 import org.apache.kafka.connect.data.Timestamp;
+import org.apache.kafka.connect.data.Values;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordMapperTest {
@@ -98,6 +103,7 @@ class RecordMapperTest {
       'double'                         | 89014103211118510720
       'double'                         | 'NaN'
       'float'                          | 1e39
+      'float'                          | 1e-50
       'float'                          | 52.52000660000000012345
       'boolean'                        | 1
       'array','items':{'type':'int8'}  | [1,300]
@@ -110,6 +116,57 @@ class RecordMapperTest {
     assertThatThrownBy(() -> mapper.createMutation(parseRecordWithSchema(type, literal)))
         .isInstanceOf(DataException.class)
         .hasMessageContaining("the converter has changed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rejectsValueThatConverterHasChangedToTypeOfSchemaContent(boolean isWorkerProperty) {
+    String schema = "{\"type\":\"struct\",\"fields\":[{\"field\":\"v\",\"type\":\"int16\"}]}";
+    Map<String, String> properties =
+        Map.of("value.converter", "JsonConverter", "value.converter.schema.content", schema);
+    var mapper =
+        new RecordMapper(
+            new SinkConfig(
+                createConfig(isWorkerProperty ? Map.of() : properties).originalsStrings(),
+                new AbstractConfig(new ConfigDef(), isWorkerProperty ? properties : Map.of())));
+    Map<String, String> converterProperties = Map.of("schema.content", schema);
+    SinkRecord valid = WorkerRecords.convertJson("topic", 0, "{\"v\":31}", converterProperties);
+    SinkRecord altered =
+        WorkerRecords.convertJson("topic", 0, "{\"v\":40000}", converterProperties);
+
+    assertThat(mapper.createMutation(valid).getKey()).asString(UTF_8).isEqualTo("van-7");
+    assertThatThrownBy(() -> mapper.createMutation(altered))
+        .hasMessageContaining("changed the number 40000 to -25536");
+  }
+
+  @ParameterizedTest
+  @MethodSource
+  void rejectsChangedValueAfterCastToAnotherType(String type, String literal, Object castValue) {
+    var mapper =
+        new RecordMapper(
+            createConfig(
+                Map.of(
+                    "transforms", "cast",
+                    "transforms.cast.type", "org.apache.kafka.connect.transforms.Cast$Value")));
+    SinkRecord converted = parseRecordWithSchema("'" + type + "'", literal);
+    Schema schema = SchemaBuilder.struct().field("v", Values.inferSchema(castValue)).build();
+    Struct value = new Struct(schema).put("v", castValue);
+    SinkRecord transformed =
+        converted.newRecord(
+            "topic", 0, null, converted.key(), schema, value, converted.timestamp());
+
+    assertThatThrownBy(() -> mapper.createMutation(transformed))
+        .hasMessageContaining("the converter has changed");
+  }
+
+  static List<Arguments> rejectsChangedValueAfterCastToAnotherType() {
+    return List.of(
+        Arguments.of("int16", "40000", -25536),
+        Arguments.of("int64", "31.5", (short) 31),
+        Arguments.of("int64", "31.5", (byte) 31),
+        Arguments.of("double", "'12'", 0L),
+        Arguments.of("int32", "'12'", false),
+        Arguments.of("boolean", "1", 0));
   }
 
   @ParameterizedTest

@@ -30,11 +30,14 @@ import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.WakeupException;
 import org.apache.kafka.common.metrics.PluginMetrics;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.runtime.WorkerSinkTaskContext;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
@@ -500,6 +503,19 @@ class SinkTaskTest {
     assertThat(getValues("disconnected")).containsExactly("2");
   }
 
+  @Test
+  void writesWhileEachCommitTakesLongerThanMinimumLease() {
+    // Leaves a lease of up to 170 s.
+    properties.put("consumer.override.session.timeout.ms", "200000");
+    workerConsumer.commitLatency = OwnershipGuard.LEASE_DURATION.plusMillis(100);
+    startTaskWithConsumer();
+
+    task.put(List.of(createRecord(PARTITION, 0, "slow", TIME_MILLIS, 1)));
+    pollUntilCommittable(1);
+
+    assertThat(getValues("slow")).containsExactly("1");
+  }
+
   /** An attempt expires 5 s after it was sent, or later. */
   @Test
   void revocationAwaitsExpiryOfAttemptThatHasFailedBeforeIt() throws IOException {
@@ -567,6 +583,49 @@ class SinkTaskTest {
       isResumed.complete(null);
 
       await().untilAsserted(() -> assertThat(getValues("sent")).containsExactly("1"));
+    }
+  }
+
+  /**
+   * With either property, the broker accepts the next owner's commits while the revocation still
+   * waits. The blocked send stands for a request that the network delays.
+   */
+  @ParameterizedTest
+  @CsvSource({"group.instance.id, sink-0", "max.poll.interval.ms, 8000"})
+  @Tag("expected-failure")
+  void keepsLaterRecordOfNextOwnerIfMembershipEndsDuringRevocation(String property, String value) {
+    properties.put("consumer.override." + property, value);
+    var isDelayed = new CompletableFuture<Void>();
+    var isDelivered = new CompletableFuture<Void>();
+    try (var workerClient = RegionStoreClient.connect(cluster.createClientOptions())) {
+      var buffer =
+          new WriteBuffer(
+              OperatorClient.fromClient(workerClient),
+              NAME,
+              () -> {
+                if (isLastCheckBeforeSend()) {
+                  isDelayed.complete(null);
+                  isDelivered.join();
+                }
+                return false;
+              });
+      SinkRecord record = createRecord(PARTITION, 0, property, TIME_MILLIS, 1);
+      buffer.addRow(record, new RecordMapper(new SinkConfig(properties)).createMutation(record));
+      buffer.startFlush();
+      await().until(isDelayed::isDone);
+      var revocation = CompletableFuture.runAsync(() -> buffer.revokePartitions(Set.of(PARTITION)));
+      try {
+        startTaskWithConsumer();
+        task.put(List.of(record, createRecord(PARTITION, 1, property, TIME_MILLIS, 2)));
+        pollUntilCommittable(2);
+        assertThat(getValues(property)).containsExactly("2");
+        assertThat(revocation).isNotDone();
+      } finally {
+        isDelivered.complete(null);
+      }
+      revocation.join();
+
+      assertThat(getValues(property)).containsExactly("1");
     }
   }
 
@@ -747,6 +806,8 @@ class SinkTaskTest {
     /** The outcome of every request. */
     KafkaException failure;
 
+    Duration commitLatency = Duration.ZERO;
+
     FakeConsumer() {
       super("earliest");
     }
@@ -759,6 +820,10 @@ class SinkTaskTest {
 
     @Override
     public void commitSync(Map<TopicPartition, OffsetAndMetadata> offsets, Duration timeout) {
+      if (commitLatency.compareTo(timeout) > 0) {
+        throw new TimeoutException();
+      }
+      Utils.sleep(commitLatency.toMillis());
       commitSync(offsets);
     }
 
@@ -784,10 +849,18 @@ class SinkTaskTest {
     }
   }
 
+  /** Has the field of Connect's {@code WorkerSinkTask}. */
+  private record FakeWorkerTask(AbstractConfig workerConfig) {}
+
   private final class TaskContext implements SinkTaskContext {
     /** The field of {@link WorkerSinkTaskContext}. */
     @SuppressWarnings("UnusedVariable") // The task reads it by reflection.
     FakeConsumer consumer;
+
+    @SuppressWarnings("UnusedVariable") // The task reads it by reflection.
+    final FakeWorkerTask sinkTask =
+        new FakeWorkerTask(
+            new AbstractConfig(new ConfigDef(), Map.of("consumer.session.timeout.ms", "6000")));
 
     @Override
     public Map<String, String> configs() {

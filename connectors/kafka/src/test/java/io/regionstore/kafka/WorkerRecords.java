@@ -19,9 +19,14 @@ final class WorkerRecords {
   }
 
   static SinkRecord convertJson(String topic, long offset, String json, boolean hasSchema) {
+    return convertJson(topic, offset, json, Map.of("schemas.enable", hasSchema));
+  }
+
+  static SinkRecord convertJson(
+      String topic, long offset, String json, Map<String, ?> converterProperties) {
     byte[] bytes = json.getBytes(UTF_8);
     try (var converter = new JsonConverter()) {
-      converter.configure(Map.of("schemas.enable", hasSchema), /* isKey= */ false);
+      converter.configure(converterProperties, /* isKey= */ false);
       SchemaAndValue converted = converter.toConnectData(topic, bytes);
       return new InternalSinkRecord(
           new ProcessingContext<>(new ConsumerRecord<>(topic, 0, offset, null, bytes)),
