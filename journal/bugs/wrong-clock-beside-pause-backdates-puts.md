@@ -35,7 +35,7 @@ The puts wait until the clocks are corrected. A table without an age limit takes
 ## Cost
 
 A barrier's response grows by up to about 35 bytes, and the file server reads two more clocks for it. The speed was not measured.
-If all clocks of one host jump ahead together, including its raw monotonic clock, that looks like a pause of all others. Tables with an age limit then refuse requests until its wall clock is corrected, or its processes are declared lost.
+If all clocks of one host jump ahead together, including its raw monotonic clock, that looks like a pause of all others. Tables with an age limit then refuse requests until its wall clock is corrected, its processes are declared lost, or the operator [states the time](proved-lag-outlasts-clock-correction.md).
 A lag that the master reports ends the wait of other writes only after 2 s, because a majority may still follow its first witness.
 A region server of 0.4.0 no longer shows the master a pause, because its clocks report no slew.
 

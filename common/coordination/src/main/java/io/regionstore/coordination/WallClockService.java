@@ -37,6 +37,7 @@ public final class WallClockService {
         .setBootClockMicros(bootClock.timeMicros())
         .setSuspendMicros(bootClock.suspendMicros())
         .setSlewMicros(bootClock.slewMicros())
+        .setIsSlewKnown(bootClock.isSlewKnown())
         .build();
   }
 }

@@ -34,7 +34,7 @@ public final class PeerClocks {
    *
    * @param provedMicros by the time that it has run while this machine has not
    * @param elapsedMicros at least that. It includes what only a hardware or wall clock measures: a
-   *     suspend, a reboot, and the lead at the first reading
+   *     suspend, a reboot, the lead at the first reading, and that of a clock whose slew is unknown
    * @param wallClockMicros by the advance of its wall clock, with steps and slews
    * @param detectionMicros the monotonic time at which the leads last appeared or stepped
    * @param stepMicros when one reading last raised a lead by a step, which a slew never does
@@ -226,10 +226,14 @@ public final class PeerClocks {
       long minLocalMicros = reading.sendMicros() - lastReading.receiveMicros();
       long toleranceMicros = maxLocalMicros / MIN_ELAPSED_TO_SLEW_RATIO;
       boolean isSameBoot = reading.bootClock().bootId() == lastReading.bootClock().bootId();
+      boolean isSlewKnown =
+          reading.bootClock().isSlewKnown() && lastReading.bootClock().isSlewKnown();
       long runningMicros = getRunningMicros(reading) - getRunningMicros(lastReading);
       long pauseMicros = subtractDrift(runningMicros) - maxLocalMicros;
       boolean hasPaused =
-          isSameBoot && ClusterTimes.filterForwardStep(pauseMicros - toleranceMicros) > 0;
+          isSameBoot
+              && isSlewKnown
+              && ClusterTimes.filterForwardStep(pauseMicros - toleranceMicros) > 0;
       boolean hasPeerStopped =
           !isSameBoot
               || ClusterTimes.filterForwardStep(minLocalMicros - runningMicros - toleranceMicros)

@@ -40,7 +40,8 @@ final class NettyEnvironment implements Environment, EventLoop {
               processBootId,
               System.nanoTime() / 1_000,
               /* suspendMicros= */ 0,
-              /* slewMicros= */ 0);
+              /* slewMicros= */ 0,
+              /* isSlewKnown= */ false);
 
   /** Each lookup of the bean takes a stream over all platform components. */
   private static final class ThreadBeanHolder {
@@ -62,8 +63,11 @@ final class NettyEnvironment implements Environment, EventLoop {
 
   /** Returns an environment around {@code shardLoop} that shares every other pool with this one. */
   NettyEnvironment createShardEnvironment(EventExecutor shardLoop, Executor shardLogExecutor) {
-    return new NettyEnvironment(
-        shardLoop, backgroundExecutor, recoveryExecutor, shardLogExecutor, diskExecutor);
+    var shardEnvironment =
+        new NettyEnvironment(
+            shardLoop, backgroundExecutor, recoveryExecutor, shardLogExecutor, diskExecutor);
+    shardEnvironment.setBootClock(this::readBootClock);
+    return shardEnvironment;
   }
 
   @Override

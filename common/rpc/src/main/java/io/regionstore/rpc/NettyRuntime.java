@@ -94,7 +94,7 @@ public final class NettyRuntime implements AutoCloseable {
     return environment;
   }
 
-  /** Sets the source of {@link Environment#readBootClock} in shard 0. The JDK has none. */
+  /** Sets the source of {@link Environment#readBootClock} in all shards. The JDK has none. */
   public void setBootClock(Supplier<BootClockReading> bootClock) {
     environment.setBootClock(bootClock);
   }

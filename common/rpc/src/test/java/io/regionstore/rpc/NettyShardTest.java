@@ -11,6 +11,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.Int32Value;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.regionstore.runtime.BootClockReading;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
@@ -39,6 +40,19 @@ class NettyShardTest {
   void closeRuntimes() {
     client.close();
     server.close();
+  }
+
+  @Test
+  void allShardsReadOneBootClockWhoseSlewIsUnknownByDefault() {
+    server.addShard();
+    assertThat(server.getEnvironment().readBootClock().isSlewKnown()).isFalse();
+    var reading = new BootClockReading(1, 2, 0, 0, /* isSlewKnown= */ true);
+
+    server.setBootClock(() -> reading);
+
+    assertThat(server.getShards())
+        .extracting(shard -> shard.getEnvironment().readBootClock())
+        .containsExactly(reading, reading);
   }
 
   @Test

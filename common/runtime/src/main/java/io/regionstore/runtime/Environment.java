@@ -28,7 +28,10 @@ public interface Environment {
   /** Returns microseconds since the Unix epoch. The clock may be wrong and may step either way. */
   long getWallClockMicros();
 
-  /** Reads the machine's boot clock. Without one, each process has a boot id of its own. */
+  /**
+   * Reads the machine's boot clock. Without one, each process has a boot id of its own, and its
+   * slew is unknown.
+   */
   BootClockReading readBootClock();
 
   /** Returns the generator for ids and jitter. It is confined to the event loop. */

@@ -28,7 +28,7 @@ final class KernelBootClock {
       return Optional.of(() -> readClocks(bootId));
     } catch (IOException exception) {
       LOGGER.info(
-          "This host can prove no downtime across a restart of the process: {}",
+          "This host can prove no pause, and no downtime across a restart of the process: {}",
           exception.toString());
       return Optional.empty();
     }
@@ -46,7 +46,8 @@ final class KernelBootClock {
             bootId,
             bootNanos / 1_000,
             (bootNanos - endNanos) / 1_000,
-            (endNanos - rawNanos) / 1_000);
+            (endNanos - rawNanos) / 1_000,
+            /* isSlewKnown= */ true);
       }
     }
   }

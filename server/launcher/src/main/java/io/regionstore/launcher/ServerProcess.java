@@ -89,9 +89,7 @@ public final class ServerProcess {
             configuration.name(),
             settings.get(ServerSettings.BACKGROUND_THREADS),
             settings.get(ServerSettings.DISK_THREADS));
-    if (configuration.role() == Role.MASTER || configuration.role() == Role.FILE_SERVER) {
-      KernelBootClock.open().ifPresent(runtime::setBootClock);
-    }
+    KernelBootClock.open().ifPresent(runtime::setBootClock);
     IntStream.range(1, selectShardCount(configuration)).forEach(_ -> runtime.addShard());
     if (configuration.role().hostsRegions()) {
       runtime.serveLivenessProbes();

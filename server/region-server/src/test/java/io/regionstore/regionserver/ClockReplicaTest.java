@@ -141,6 +141,21 @@ class ClockReplicaTest {
   }
 
   @Test
+  void clockWithUnknownSlewProvesNoPause() {
+    readAllPeerClocks();
+
+    readPeerClock(
+        "running",
+        LAG_MICROS,
+        new BootClockReading(1, monotonicMicros + LAG_MICROS, 0, 0, /* isSlewKnown= */ false));
+    assertLag(LAG_MICROS);
+    readPeerClock("paused-1", 0);
+    readPeerClock("paused-2", 0);
+
+    assertLag(0);
+  }
+
+  @Test
   void noAgreeingClocksRefuteMeasuredPause() {
     readAllPeerClocks();
 
@@ -172,7 +187,7 @@ class ClockReplicaTest {
     readPeerClock("running", 0);
     assertLag(LAG_MICROS);
 
-    readPeerClock("running", 0, new BootClockReading(2, 5_000_000, 0, 0));
+    readPeerClock("running", 0, new BootClockReading(2, 5_000_000, 0, 0, true));
     assertLag(LAG_MICROS);
   }
 
@@ -226,7 +241,7 @@ class ClockReplicaTest {
     applyHeartbeats(1, 0, /* isLowerBound= */ false);
     assertLag(0);
 
-    readPeerClock("fast", LAG_MICROS, new BootClockReading(2, 5_000_000, 0, 0));
+    readPeerClock("fast", LAG_MICROS, new BootClockReading(2, 5_000_000, 0, 0, true));
     monotonicMicros += 1_000_000;
 
     assertLag(LAG_MICROS);
@@ -326,7 +341,11 @@ class ClockReplicaTest {
   /** Returns a boot clock that has gained the sum of the arguments on the monotonic clock. */
   private BootClockReading createBootClock(long pauseMicros, long suspendMicros, long slewMicros) {
     return new BootClockReading(
-        1, monotonicMicros + pauseMicros + suspendMicros + slewMicros, suspendMicros, slewMicros);
+        1,
+        monotonicMicros + pauseMicros + suspendMicros + slewMicros,
+        suspendMicros,
+        slewMicros,
+        true);
   }
 
   private void readPeerClock(String serverName, long leadMicros) {

@@ -11,6 +11,7 @@ public final class SimulatedBootClock {
   private long originNanos;
   private long suspendNanos;
   private long slewNanos;
+  private boolean isSlewKnown = true;
 
   public SimulatedBootClock(Simulation simulation) {
     this.simulation = simulation;
@@ -35,11 +36,17 @@ public final class SimulatedBootClock {
     slewNanos += duration.toNanos();
   }
 
+  /** Makes the readings omit the slew, as on a host without the kernel's boot clock. */
+  public void disableSlewReporting() {
+    isSlewKnown = false;
+  }
+
   BootClockReading read() {
     return new BootClockReading(
         bootId,
         (simulation.getNowNanos() - originNanos) / 1_000,
         suspendNanos / 1_000,
-        slewNanos / 1_000);
+        isSlewKnown ? slewNanos / 1_000 : 0,
+        isSlewKnown);
   }
 }

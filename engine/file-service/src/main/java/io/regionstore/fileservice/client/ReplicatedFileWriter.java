@@ -526,7 +526,8 @@ final class ReplicatedFileWriter implements FileWriter {
               response.getBootId(),
               response.getBootClockMicros(),
               response.getSuspendMicros(),
-              response.getSlewMicros());
+              response.getSlewMicros(),
+              response.getIsSlewKnown());
       directory
           .getClockListener()
           .recordClock(

@@ -226,6 +226,7 @@ final class ReplicaService {
             .setBootClockMicros(bootClock.timeMicros())
             .setSuspendMicros(bootClock.suspendMicros())
             .setSlewMicros(bootClock.slewMicros())
+            .setIsSlewKnown(bootClock.isSlewKnown())
             .setWallClockMicros(context.environment().getWallClockMicros())
             .build());
   }

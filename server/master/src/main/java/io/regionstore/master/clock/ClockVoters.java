@@ -193,6 +193,13 @@ public final class ClockVoters {
     }
   }
 
+  /** Dismisses every lead, proved or not, that precedes the monotonic time {@code endMicros}. */
+  void dismissLeadsBefore(long endMicros) {
+    peerClocks.listLeads().stream()
+        .filter(lead -> lead.detectionMicros() < endMicros)
+        .forEach(peerClocks::dismissLead);
+  }
+
   /** That host may have paused earlier for as long, so it completes no majority. */
   private boolean isRefutedByOwnHost(PeerClocks.Lead lead, long offsetMicros) {
     Map<String, Long> offsetsByHost = mapRespondingOffsetsByHost();
@@ -465,7 +472,8 @@ public final class ClockVoters {
               reading.getBootId(),
               reading.getBootClockMicros(),
               reading.getSuspendMicros(),
-              reading.getSlewMicros());
+              reading.getSlewMicros(),
+              reading.getIsSlewKnown());
       peerClocks.recordReading(
           voter.getName(),
           new PeerClocks.Reading(
@@ -477,16 +485,25 @@ public final class ClockVoters {
           voter.getName(),
           reading.getBootId(),
           ClockBounds.fromReading(reading.getBootClockMicros(), sendNanos, term.getNowNanos()));
-      pollPauses.recordReading(
-          voter.getName(),
-          reading.getBootId(),
-          ClockBounds.fromReading(
-              reading.getBootClockMicros() - reading.getSuspendMicros(),
-              sendNanos,
-              term.getNowNanos()));
+      recordRunningTime(voter.getName(), bootClock, sendNanos);
     }
     if (!voter.getHostId().equals(reading.getHostId())) {
       storeVoters(List.of(voter.toBuilder().setHostId(reading.getHostId()).build()));
+    }
+  }
+
+  /** Polls are 20 s apart, so a slew of either host would exceed a step and count as a pause. */
+  private void recordRunningTime(String processName, BootClockReading clock, long sendNanos) {
+    BootClockReading localClock = term.getContext().environment().readBootClock();
+    if (clock.isSlewKnown() && localClock.isSlewKnown()) {
+      long relativeSlewMicros = clock.slewMicros() - localClock.slewMicros();
+      pollPauses.recordReading(
+          processName,
+          clock.bootId(),
+          ClockBounds.fromReading(
+              clock.timeMicros() - clock.suspendMicros() - relativeSlewMicros,
+              sendNanos,
+              term.getNowNanos()));
     }
   }
 

@@ -57,6 +57,9 @@ public final class ClusterClock {
   private static final long MAX_SYNCHRONIZED_LAG_MICROS = 1_000_000;
   private static final long STORE_INTERVAL_MICROS = 5_000_000;
 
+  /** How long the heartbeats after a stated time make the region servers dismiss earlier leads. */
+  private static final long LEAD_DISMISSAL_MICROS = 2_000_000;
+
   private static final Duration AGE_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   /** The states of a term, which only advance in this order. */
@@ -101,6 +104,12 @@ public final class ClusterClock {
 
   /** The file servers whose clocks the last vote lacks, or whose leads it has not refuted. */
   private List<String> unreadFileServerNames = List.of();
+
+  /** The monotonic time of the last request whose stated time was correct. */
+  private long statedTimeRequestMicros;
+
+  /** Until this monotonic time, heartbeats present that request as a vote on all file servers. */
+  private long leadDismissalEndMicros = Long.MIN_VALUE;
 
   /** As {@link #voteStartMicros}, for the last vote that has bounded the lag. */
   private long majorityVoteStartMicros = Long.MIN_VALUE;
@@ -344,22 +353,30 @@ public final class ClusterClock {
    * may just have corrected the clocks. A failure is not retryable, since a retry would confirm
    * whatever time the hosts report later.
    *
-   * @param expectedTimeMicros the time that the caller states to be correct, or 0 for any
+   * @param expectedTimeMicros the time that the caller states to be correct, or 0 for any. Only a
+   *     stated time overrides a proved pause, because the majority may have paused too
    */
   public CompletableFuture<ClockStatus> confirmTime(long expectedTimeMicros) {
-    long expectedOffsetMicros = expectedTimeMicros - getMonotonicMicros();
+    long requestMicros = getMonotonicMicros();
+    long expectedOffsetMicros = expectedTimeMicros - requestMicros;
     return term.bind(Futures.sleep(term.getLoop(), ClockVoters.MAX_SAMPLE_AGE))
         .thenCompose(
             _ -> {
               updateOffset();
               StoreException.checkArgument(
-                  hasMajority()
+                  hasSynchronized()
                       && maxLagMicros <= MAX_SYNCHRONIZED_LAG_MICROS
                       && isKeptByMajority(voters.computeMedianBounds()),
                   "the time is not confirmed, because " + describeMissingMajority());
               if (expectedTimeMicros != 0) {
                 ClusterTimes.checkStatedTimeError(offsetMicros - expectedOffsetMicros);
+                voters.dismissLeadsBefore(requestMicros);
+                statedTimeRequestMicros = requestMicros;
+                leadDismissalEndMicros = getMonotonicMicros() + LEAD_DISMISSAL_MICROS;
+                updateReportedLag();
               }
+              StoreException.checkArgument(
+                  hasMajority(), "the time is not confirmed, because " + describeMissingMajority());
               steps.confirmSteps();
               forgetConfirmedSteps();
               return store.update(this::putClockRows);
@@ -381,13 +398,15 @@ public final class ClusterClock {
       long leadFallMicros,
       long lastResponseMicros) {
     ClusterTimes times = computeTimes();
+    boolean dismissesLeads = getMonotonicMicros() < leadDismissalEndMicros;
+    long startMicros = dismissesLeads ? statedTimeRequestMicros : voteStartMicros;
     heartbeat
         .setClockSequence(++lastSequence)
         .setIsClusterTimeLowerBound(!hasSynchronized())
         .setMaxClusterTimeLagMicros(hasSynchronized() ? 0 : maxLagMicros)
         .setReportedTimeMicros(reportedLagMicros == 0 ? 0 : times.nowMicros() + reportedLagMicros)
-        .setVoteStartMicros(Math.min(voteStartMicros, lastResponseMicros) - maxMonotonicLeadMicros)
-        .addAllUnreadFileServerNames(unreadFileServerNames)
+        .setVoteStartMicros(Math.min(startMicros, lastResponseMicros) - maxMonotonicLeadMicros)
+        .addAllUnreadFileServerNames(dismissesLeads ? List.of() : unreadFileServerNames)
         .setClusterTimeMicros(times.nowMicros())
         .setUptimeMicros(getUptimeMicros())
         .setErasureTimeMicros(times.erasureMicros())
@@ -773,6 +792,11 @@ public final class ClusterClock {
   }
 
   private String describeMissingMajority() {
+    long pauseLagMicros = voters.computePauseLagMicros();
+    if (pauseLagMicros > 0 && hasSynchronized() && !ClusterTimes.isStep(maxLagMicros)) {
+      return "a host has measured a pause of %d s that cluster time lacks; correct the clocks, or if they are correct, run 'regionstore clock confirm --time TIME'"
+          .formatted(pauseLagMicros / 1_000_000);
+    }
     return "no majority of the known hosts confirms the time; correct the clocks, and start the unresponsive processes %s or declare them lost"
         .formatted(voters.listUnresponsiveNames());
   }

@@ -14,6 +14,8 @@ import io.regionstore.faulttest.simulation.Node.Role;
 import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.simulation.NetworkRule;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -404,6 +406,104 @@ class PausedHostTest extends ClockScenario {
 
     assertRequestsAreServed();
     assertThat(script.await(script.admin.getClockStatus()).isConfirmed()).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FILE_SERVER", "REGION_SERVER"})
+  void unreportedSlewDuringSuspendOfMasterStopsNoRequest(Role role) {
+    setRetention(SHORT_AGE_LIMIT);
+    Node slewedNode = script.cluster.getNodes(role).getFirst();
+    Node master = stopStandby();
+    slewedNode.getBootClock().disableSlewReporting();
+    script.simulation.runFor(Duration.ofSeconds(25));
+    Duration slew = PAUSE.dividedBy(12);
+
+    pauseMachines(List.of(master));
+    master.getBootClock().addSuspend(PAUSE);
+    master.setClockOffset(Duration.ZERO);
+    slewedNode.getBootClock().addRunningTime(slew);
+    slewedNode.getBootClock().addSlew(slew);
+    slewedNode.setClockOffset(slew);
+    script.simulation.runFor(Duration.ofSeconds(25));
+
+    assertRequestsAreServed();
+  }
+
+  @Test
+  void slewOfMostHostsIsUnconfirmed() {
+    List.copyOf(script.cluster.getNodes()).forEach(_ -> script.cluster.addNode(Role.REGION_SERVER));
+    script.simulation.runFor(Duration.ofSeconds(5));
+    List<Node> slewedNodes = listLiveNodesExcept(stopStandby());
+    Duration slew = Duration.ofMillis(80);
+
+    for (int second = 1; second <= 200; second++) {
+      for (Node node : slewedNodes) {
+        node.setClockOffset(slew.multipliedBy(second));
+        node.getBootClock().addRunningTime(slew);
+        node.getBootClock().addSlew(slew);
+      }
+      script.simulation.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(getUnconfirmedTime()).isCloseTo(slew.multipliedBy(200), Duration.ofSeconds(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onlyCorrectStatedTimeDismissesProvedPause(boolean isWitnessDown) {
+    setRetention(SHORT_AGE_LIMIT);
+    script.put("other", "value");
+    Node witness = script.cluster.getNodes(Role.FILE_SERVER).getFirst();
+    witness.getBootClock().addRunningTime(PAUSE);
+    witness.setClockOffset(PAUSE);
+    var _ = script.table.put("other", FAMILY, "q", "value");
+    script.simulation.runFor(Duration.ofSeconds(3));
+    if (isWitnessDown) {
+      witness.getProcess().kill();
+    }
+    script.assertRejected(script.admin.confirmClock(), "clock confirm --time");
+    script.assertRejected(script.admin.confirmClock(getWallClockTime().plus(PAUSE)), "stated time");
+    assertThat(script.await(script.admin.getClockStatus()).hasMajority()).isFalse();
+
+    assertThat(script.await(script.admin.confirmClock(getWallClockTime())).isConfirmed()).isTrue();
+
+    script.simulation.runFor(Duration.ofSeconds(3));
+    assertRequestsAreServed();
+  }
+
+  /** The cluster observes the same if the correction leaves the clocks behind. */
+  @Test
+  @Tag("expected-failure")
+  void provedPauseOutlastsCorrectionOfFastClocksWhileHostIsDown() {
+    Duration clockError = Duration.ofSeconds(3);
+    stepClocks(clockError);
+    stopStandby();
+    Node witness = script.cluster.getNodes(Role.FILE_SERVER).getFirst();
+    List<Node> pausedNodes = listLiveNodesExcept(witness);
+    pauseMachines(pausedNodes);
+    pausedNodes.forEach(node -> node.setClockOffset(clockError.minus(PAUSE)));
+    script.simulation.runFor(Duration.ofSeconds(3));
+    witness.getProcess().kill();
+
+    stepClocks(Duration.ZERO);
+
+    script.assertRejected(script.admin.confirmClock(), "has measured a pause");
+  }
+
+  @Test
+  void statedTimeDismissesNoLaterPause() {
+    Node witness = script.cluster.getNodes(Role.FILE_SERVER).getFirst();
+    var confirmation = script.admin.confirmClock(getWallClockTime());
+    script.simulation.runFor(Duration.ofMillis(200));
+
+    witness.getBootClock().addRunningTime(PAUSE);
+    witness.setClockOffset(PAUSE);
+
+    script.assertRejected(confirmation, "has measured a pause");
+  }
+
+  private Instant getWallClockTime() {
+    return Instant.EPOCH.plus(getWallClockMicros(), ChronoUnit.MICROS);
   }
 
   private List<Node> listLiveNodesExcept(Node excludedNode) {
