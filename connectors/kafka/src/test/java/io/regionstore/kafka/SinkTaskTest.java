@@ -564,17 +564,7 @@ class SinkTaskTest {
     var isPaused = new CompletableFuture<Void>();
     var isResumed = new CompletableFuture<Void>();
     try (var workerClient = RegionStoreClient.connect(cluster.createClientOptions())) {
-      var buffer =
-          new WriteBuffer(
-              OperatorClient.fromClient(workerClient),
-              NAME,
-              () -> {
-                if (isLastCheckBeforeSend()) {
-                  isPaused.complete(null);
-                  isResumed.join();
-                }
-                return false;
-              });
+      WriteBuffer buffer = createBlockingBuffer(workerClient, isPaused, isResumed);
       SinkRecord record = createRecord(PARTITION, 0, "sent", TIME_MILLIS, 1);
       buffer.addRow(record, new RecordMapper(new SinkConfig(properties)).createMutation(record));
       buffer.startFlush();
@@ -598,17 +588,7 @@ class SinkTaskTest {
     var isDelayed = new CompletableFuture<Void>();
     var isDelivered = new CompletableFuture<Void>();
     try (var workerClient = RegionStoreClient.connect(cluster.createClientOptions())) {
-      var buffer =
-          new WriteBuffer(
-              OperatorClient.fromClient(workerClient),
-              NAME,
-              () -> {
-                if (isLastCheckBeforeSend()) {
-                  isDelayed.complete(null);
-                  isDelivered.join();
-                }
-                return false;
-              });
+      WriteBuffer buffer = createBlockingBuffer(workerClient, isDelayed, isDelivered);
       SinkRecord record = createRecord(PARTITION, 0, property, TIME_MILLIS, 1);
       buffer.addRow(record, new RecordMapper(new SinkConfig(properties)).createMutation(record));
       buffer.startFlush();
@@ -729,6 +709,23 @@ class SinkTaskTest {
             })
         .isInstanceOf(ConnectException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  /** Each send completes {@code isBlocked} after its last check, and awaits {@code isReleased}. */
+  private static WriteBuffer createBlockingBuffer(
+      RegionStoreClient workerClient,
+      CompletableFuture<Void> isBlocked,
+      CompletableFuture<Void> isReleased) {
+    return new WriteBuffer(
+        OperatorClient.fromClient(workerClient),
+        NAME,
+        () -> {
+          if (isLastCheckBeforeSend()) {
+            isBlocked.complete(null);
+            isReleased.join();
+          }
+          return false;
+        });
   }
 
   private static boolean isLastCheckBeforeSend() {
