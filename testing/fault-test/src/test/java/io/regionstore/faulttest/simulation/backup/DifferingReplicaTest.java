@@ -36,6 +36,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -272,6 +273,19 @@ class DifferingReplicaTest extends BackupFixture {
     awaitSlowOperation(verification);
 
     assertFirstUploadedBackupIsIntact();
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void restoresReplacementWithoutRecordOrLaterManifest() throws IOException {
+    SimulatedObjectStore objectStore = uploadBackupAndReplaceDifferingCopy();
+    objectStore.deleteObjects(List.of("manifest-000002"));
+    objectStore.deleteObjects(objectStore.listKeys(".sum"));
+
+    assertFailure(
+        script.admin.restoreBackup(LOCATION, RESTORED, BackupOptions.DEFAULT),
+        ErrorCode.CORRUPTED,
+        "is corrupt");
   }
 
   private SimulatedObjectStore uploadBackupAndReplaceDifferingCopy() throws IOException {
