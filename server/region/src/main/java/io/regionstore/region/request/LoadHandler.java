@@ -115,6 +115,9 @@ public final class LoadHandler {
   /** The caller of each running load, or that of its latest repetition. */
   private final Map<RunningLoad, CurrentCaller> runningLoads = new HashMap<>();
 
+  /** The first request of each key of {@link #runningLoads}. */
+  private final Map<RunningLoad, LoadRequest> runningRequests = new HashMap<>();
+
   private int runningCount;
 
   public LoadHandler(
@@ -144,11 +147,12 @@ public final class LoadHandler {
     features.checkEnabled(Feature.BULK_LOAD);
     Limits.checkLength("load file", request.getFile().size(), LoadFileContent.MAX_FILE_BYTES);
     WeightedSemaphore.Reservation memory = host.processBudgets().loadFiles.createReservation();
+    CurrentCaller caller = CurrentCaller.getCaller();
     if (runningCount == MAX_RUNNING_COUNT || !memory.tryResize(request.getFile().size())) {
+      renewDeadline(request, caller);
       return reject(Rejections.createOverloaded("too many loads are in progress"));
     }
     runningCount++;
-    CurrentCaller caller = CurrentCaller.getCaller();
     return Futures.computeInBackground(
             host.environment(), () -> LoadFileContent.parse(request.getFile().toByteArray()))
         .thenCompose(
@@ -162,6 +166,21 @@ public final class LoadHandler {
               runningCount--;
               memory.releaseBytes();
             });
+  }
+
+  /** Gives the deadline of {@code caller} to a running load that {@code request} repeats. */
+  private void renewDeadline(LoadRequest request, CurrentCaller caller) {
+    runningRequests.forEach(
+        (load, running) -> {
+          if (running.getTableId() == request.getTableId()
+              && running.getFile().size() == request.getFile().size()
+              && running
+                  .getFile()
+                  .asReadOnlyByteBuffer()
+                  .equals(request.getFile().asReadOnlyByteBuffer())) {
+            runningLoads.put(load, caller);
+          }
+        });
   }
 
   private CompletableFuture<LoadResponse> routeFile(
@@ -204,6 +223,7 @@ public final class LoadHandler {
     if (runningLoads.put(load, caller) != null) {
       return reject(Rejections.createOverloaded("an earlier attempt of the load is in progress"));
     }
+    runningRequests.put(load, request);
     TableSchema schema = routes.getSchema();
     return Futures.computeInBackground(
             host.environment(), () -> new FileKeys(new WriteWatch(file), file.hasServerTimestamp()))
@@ -212,7 +232,11 @@ public final class LoadHandler {
                 attempt.isCheck()
                     ? runCheck(attempt, schema, keys)
                     : runAttempt(attempt, schema, keys))
-        .whenComplete((_, _) -> runningLoads.remove(load));
+        .whenComplete(
+            (_, _) -> {
+              runningLoads.remove(load);
+              runningRequests.remove(load);
+            });
   }
 
   private static void checkTable(TableSchema schema) {
@@ -459,6 +483,10 @@ public final class LoadHandler {
     Rejection rejection = checkAttempt(attempt);
     if (rejection != null) {
       return reject(rejection);
+    }
+    // The load's lock excludes no range delete. One that starts from now on commits after the load.
+    if (isAbandoned(attempt) && keys.watch.hasRangeDelete()) {
+      return reject(Rejections.createOverloaded(OverloadCause.DEADLINE));
     }
     Region region = attempt.region;
     RegionRecord replacement =

@@ -127,6 +127,7 @@ class BulkLoadTest {
         .hasMessageContaining("had other rows");
 
     load(createNamedFile(/* rowChecksum= */ 1, "b", "n"));
+    assertThat(script.scanKeys(Scan.ALL)).containsExactly("b", "n");
     assertThat(script.readVersions("n")).containsExactly("loaded");
   }
 
