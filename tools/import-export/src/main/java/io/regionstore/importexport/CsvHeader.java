@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
  * The line that names a CSV file's columns, and the delimiter with which it does.
  *
  * @param lineNumber the last line, if a quoted name has a line break
+ * @param originalNames as in the file, whereas {@code names} has the spelling of the options
  * @param isPadded whether spaces surround the names. If so, they are no part of the fields either
  * @param hasPaddedQuotes whether a space precedes the opening quote of a name
  */
@@ -21,6 +22,7 @@ record CsvHeader(
     long lineNumber,
     char delimiter,
     List<String> names,
+    List<String> originalNames,
     boolean isPadded,
     boolean hasPaddedQuotes) {
   private static final String DELIMITERS = ",;\t|";
@@ -139,6 +141,7 @@ record CsvHeader(
                 name ->
                     missingNames.stream().filter(name::equalsIgnoreCase).findFirst().orElse(name))
             .toList(),
+        originalNames,
         isPadded,
         hasPaddedQuotes);
   }
@@ -160,7 +163,12 @@ record CsvHeader(
               && unpaddedText.split(Pattern.quote(String.valueOf(delimiter)), 0).length <= 1;
       return Optional.of(
           new CsvHeader(
-              lineNumber, delimiter, names, isPadded, unquotedText.contains(delimiter + " \"")));
+              lineNumber,
+              delimiter,
+              names,
+              names,
+              isPadded,
+              unquotedText.contains(delimiter + " \"")));
     } catch (CsvParseException wrongDelimiter) {
       return Optional.empty();
     }

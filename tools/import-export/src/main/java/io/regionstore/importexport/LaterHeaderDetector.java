@@ -1,6 +1,7 @@
 package io.regionstore.importexport;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -18,14 +19,23 @@ final class LaterHeaderDetector {
   /** The records from which the columns' types are inferred. */
   private static final int MAX_SAMPLE_COUNT = 1_000;
 
+  /** A {@link FieldType#PERIOD} that is also a plain number, such as 1987 or 0.2019. */
+  private static final Pattern DECIMAL = Pattern.compile("\\d+(\\.\\d+)?");
+
+  private static final Pattern FOUR_DIGITS = Pattern.compile("\\d{4}");
+
   private enum FieldType {
-    MISSING("(?i)|-|\\?|#?n/?a|nan|null|none|\\\\N"),
+    /** Excludes "Na", the symbol of sodium. */
+    MISSING("(?!Na$)(?i:|-|\\?|#?n/?a|nan|null|none|unknown|\\\\N)"),
 
     /** A year, month or day, which often names a column. */
     PERIOD("(19|20)\\d\\d([-/.]\\d\\d?){0,2}|(\\d\\d?[-/.]){1,2}(19|20)\\d\\d"),
 
     /** Also a time. */
-    NUMBER("[-+]?\\d[\\d.,:/+ TZ-]*+"),
+    NUMBER("[-+]?\\.?\\d[\\d.,:/+ TZ-]*+([eE][-+]?\\d++)?"),
+
+    /** A number with a currency or unit. It can name a column, as "50%" does. */
+    QUANTITY("[-+]?\\p{Sc}? ?[-+]?\\.?\\d[\\d.,]*+ ?\\D{0,3}"),
     TEXT_WITH_DIGIT("(?s)\\D*+\\d.*"),
     CAPITALIZED_TEXT("(?s)\\p{Lu}.*"),
     TEXT("(?s).*");
@@ -49,7 +59,7 @@ final class LaterHeaderDetector {
     }
 
     boolean hasDigit() {
-      return isNumeric() || this == TEXT_WITH_DIGIT;
+      return isNumeric() || this == QUANTITY || this == TEXT_WITH_DIGIT;
     }
   }
 
@@ -60,12 +70,18 @@ final class LaterHeaderDetector {
   /** For each column, the types in the sampled records, except {@link FieldType#MISSING}. */
   private final List<Set<FieldType>> columnTypes = new ArrayList<>();
 
+  /** The columns in which every record so far has a digit, including those after the samples. */
+  private final BitSet digitColumns = new BitSet();
+
+  /** The columns in which a sampled number has four consecutive digits, as a year has. */
+  private final BitSet fourDigitColumns = new BitSet();
+
   private int sampleCount;
 
   LaterHeaderDetector(CsvHeader header, List<String> keyNames) {
     this.header = header;
     keyIndexes = keyNames.stream().map(header.names()::indexOf).toList();
-    nameTypes = header.names().stream().map(FieldType::classifyField).toList();
+    nameTypes = header.originalNames().stream().map(FieldType::classifyField).toList();
     nameTypes.forEach(_ -> columnTypes.add(EnumSet.noneOf(FieldType.class)));
   }
 
@@ -77,14 +93,31 @@ final class LaterHeaderDetector {
     if (isHeader(fields)) {
       return false;
     }
+    if (sampleCount == 0) {
+      digitColumns.set(0, Math.min(fields.size(), columnTypes.size()));
+    }
+    for (int index = digitColumns.nextSetBit(0);
+        index >= 0 && index < fields.size();
+        index = digitColumns.nextSetBit(index + 1)) {
+      digitColumns.set(index, containsDigit(fields.get(index)));
+    }
     if (sampleCount < MAX_SAMPLE_COUNT) {
-      sampleCount++;
-      for (int index = 0; index < Math.min(fields.size(), columnTypes.size()); index++) {
-        columnTypes.get(index).add(FieldType.classifyField(fields.get(index)));
-        columnTypes.get(index).remove(FieldType.MISSING);
-      }
+      addSample(fields);
     }
     return true;
+  }
+
+  private void addSample(List<String> fields) {
+    sampleCount++;
+    for (int index = 0; index < Math.min(fields.size(), columnTypes.size()); index++) {
+      FieldType type = FieldType.classifyField(fields.get(index));
+      if (type != FieldType.MISSING) {
+        columnTypes.get(index).add(type);
+      }
+      if (type.isNumeric() && FOUR_DIGITS.matcher(fields.get(index)).find()) {
+        fourDigitColumns.set(index);
+      }
+    }
   }
 
   private boolean isHeader(List<String> fields) {
@@ -108,8 +141,17 @@ final class LaterHeaderDetector {
     if (nameCount > keyIndexes.size()) {
       return true;
     }
-    // The name of an unnamed key column equals the blank key of a bad row.
-    return nameCount == 0 ? hasUnexpectedNames(fields, types) : !hasValueOfRow(fields, types);
+    if (nameCount == 0) {
+      // The name of an unnamed key column equals the blank key of a bad row.
+      return hasUnexpectedNames(types);
+    }
+    // Only a number under names without any outweighs a second name or a missing digit.
+    if ((nameCount >= 2 || digitColumns.stream().anyMatch(index -> lacksDigit(fields, index)))
+        && (types.stream().noneMatch(FieldType::isNumeric)
+            || nameTypes.stream().anyMatch(FieldType::isNumeric))) {
+      return true;
+    }
+    return !hasValueOfRow(fields, types);
   }
 
   /** The key columns of {@code fields} have their own names. */
@@ -122,26 +164,45 @@ final class LaterHeaderDetector {
       return false;
     }
     List<FieldType> valueTypes = indexes.stream().map(types::get).toList();
-    if (valueTypes.contains(FieldType.NUMBER) && !nameTypes.contains(FieldType.NUMBER)) {
+    if (indexes.stream().anyMatch(index -> isNumericValue(fields, types, index))) {
       // Columns can be numbered, as in "van,1,2" among the keys v1 and v2.
       return !valueTypes.stream().allMatch(FieldType::isNumeric)
-          || keyIndexes.stream().noneMatch(index -> hasLostDigit(types, index));
+          || keyIndexes.stream().noneMatch(index -> lacksDigit(fields, index));
     }
-    // As "word,Wort" after "wood,Holz", under names in lower case.
+    // As "word,Wort" after "wood,Holz", under "word,translation" or "Word,Translation".
     return valueTypes.contains(FieldType.CAPITALIZED_TEXT)
-        && !nameTypes.contains(FieldType.CAPITALIZED_TEXT)
+        && (!nameTypes.contains(FieldType.CAPITALIZED_TEXT)
+            || keyIndexes.stream()
+                .allMatch(index -> nameTypes.get(index) == FieldType.CAPITALIZED_TEXT))
         && keyIndexes.stream()
             .allMatch(index -> index < fields.size() && types.get(index) == FieldType.TEXT)
         && IntStream.range(0, types.size())
             .allMatch(index -> getColumnTypes(index).contains(types.get(index)));
   }
 
-  /** The key columns of {@code fields} are blank, and have no names. */
-  private boolean hasUnexpectedNames(List<String> fields, List<FieldType> types) {
-    List<Integer> indexes = listValueIndexes(types);
-    return indexes.stream().map(fields::get).distinct().count() == indexes.size()
-        && !hasNumberOfRow(types)
-        && indexes.stream()
+  /** Returns whether the field at {@code index} is a number, period or quantity, and no name. */
+  private boolean isNumericValue(List<String> fields, List<FieldType> types, int index) {
+    FieldType type = types.get(index);
+    Set<FieldType> sampledTypes = getColumnTypes(index);
+    return !nameTypes.contains(type)
+        && switch (type) {
+          case NUMBER -> true;
+          case QUANTITY -> sampledTypes.contains(type);
+          // Among numbers, one year can be a count, as in "word,1987". Several are names.
+          case PERIOD ->
+              sampledTypes.contains(FieldType.NUMBER)
+                  ? fourDigitColumns.get(index)
+                      && DECIMAL.matcher(fields.get(index).strip()).matches()
+                      && types.indexOf(type) == types.lastIndexOf(type)
+                  : sampledTypes.contains(type);
+          default -> false;
+        };
+  }
+
+  /** The record's key columns are blank, and have no names. */
+  private boolean hasUnexpectedNames(List<FieldType> types) {
+    return !hasNumberOfRow(types)
+        && listValueIndexes(types).stream()
             .anyMatch(
                 index ->
                     hasTextAmongNumbers(types, index)
@@ -201,6 +262,18 @@ final class LaterHeaderDetector {
 
   private boolean hasLostDigit(List<FieldType> types, int index) {
     return lacksColumnProperty(types, index, FieldType::hasDigit);
+  }
+
+  /** Unlike {@link #hasLostDigit}, this takes "NA" for text, since it can name a column. */
+  private boolean lacksDigit(List<String> fields, int index) {
+    return digitColumns.get(index)
+        && index < fields.size()
+        && !fields.get(index).isBlank()
+        && !containsDigit(fields.get(index));
+  }
+
+  private static boolean containsDigit(String field) {
+    return field.chars().anyMatch(Character::isDigit);
   }
 
   /** Returns whether all sampled values at {@code index} have a property, and this one has not. */

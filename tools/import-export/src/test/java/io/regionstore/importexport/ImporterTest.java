@@ -154,7 +154,20 @@ class ImporterTest {
           id        | id,ID,x;a,b,c;id,1,1
           word      | word,count;the,100;word,57
           word      | word,count,share;the,100,0.5;word,2027,0.1
-          word      | word,count;the,100;word,NA
+          word      | word,count;the,100;of,NA;word,NA
+          word      | word,count;the,100;word,
+          word      | word,count;the,91000;of,40000;word,1987
+          word      | word,count;the,2100;of,1990;word,1987
+          word      | word,score;the,0.5123;word,0.2019
+          word      | word,frequency;the,0.05;word,8.1e-05
+          word      | word,count,frequency;the,5000,0.05;word,8,8e-05
+          word      | word,score;the,.51;word,.02
+          word      | word,share;the,5.1%;word,0.2%
+          word      | Word,Translation;wood,Holz;word,Wort
+          item      | item,price;pen,$1.50;item,$2.00
+          item      | item,weight;pen,12 g;item,1.5 kg
+          tag       | tag,created;java,2020-01-05;tag,2021-03-04
+          tag       | tag,first,last;java,1995,2020;tag,2001,2021
           van       | van,kind,year;v1,car,2020;v2,van,2021
           van       | van,kind;v1,car;v2,van
           """)
@@ -213,6 +226,41 @@ class ImporterTest {
     assertStopsAtThirdLine(lines, keyColumns);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          city,kind | city,kind,owner;rome,bus,Kim;city,kind,Driver;oslo,tram,Ada
+          id        | id,Owner;red,Kim;id,Driver;blue,Ada
+          sample    | sample,K;s1,4.1;sample,Na;s2,140
+          product   | product,EU;pen,41;product,NA;cup,140
+          column-1  | ,K;s1,4.1;,Na;s2,140
+          column-1  | ,speed,fuel;1,80,40;,load,load;2,410,7
+          van       | van,speed;red,80;van,2027;blue,410
+          van       | van,2026;red,91000;van,2027;blue,410
+          van       | van,speed,fuel;red,3980,4000;van,2026,2027;blue,410,7
+          van       | van,distance;red,1980;van,co2;blue,410
+          van       | van,distance;red,91000;van,2027-01-05;blue,410
+          van       | van,speed;red,80;van,50%;blue,410
+          van       | van,25%;red,8%;van,50%;blue,9%
+          van       | van,2024,note;v1,80,late;van,1,remark;v2,410,early
+          """)
+  void stopsAtHeaderWhoseNamesAreValidValuesElsewhere(String keyColumns, String lines) {
+    assertStopsAtThirdLine(lines, keyColumns);
+  }
+
+  @Test
+  void acceptsSortedWordCountThatStartsWithNumbers() throws IOException {
+    var text = new StringBuilder("word,count\n");
+    for (int number = 0; number < 2_000; number++) {
+      text.append(number).append(",1\n");
+    }
+    readColumns(text + "the,100\nword,57\n", "word");
+
+    assertThat(rows).hasSize(2_002);
+  }
+
   private void assertStopsAtThirdLine(String lines, String keyColumns) {
     assertThatThrownBy(() -> readColumns(lines.replace(';', '\n') + "\n", keyColumns))
         .hasMessageContaining("line 3 is a header");
@@ -223,11 +271,23 @@ class ImporterTest {
   @ParameterizedTest
   @Tag("expected-failure")
   @ValueSource(
-      strings = {"van,speed;red,80;van,10;blue,410", "van,depot;red,north;shift,van;late,blue"})
+      strings = {
+        "van,speed;red,80;van,10;blue,410",
+        "van,distance;red,8000;van,2027;blue,410",
+        "van,depot;red,north;shift,van;late,blue"
+      })
   void stopsAtHeaderWhoseNamesResembleValues(String lines) throws IOException {
     readColumns(lines.replace(';', '\n') + "\n", "van");
 
     assertThat(rows).hasSize(3);
+  }
+
+  /** The third line equals a later header, such as "name,shift" or "product,NA". */
+  @ParameterizedTest
+  @Tag("expected-failure")
+  @ValueSource(strings = {"word,translation;door,porte;word,mot", "word,count;the,100;word,NA"})
+  void acceptsRowWhoseValuesResembleNames(String lines) {
+    assertStopsAtThirdLine(lines, "word");
   }
 
   @ParameterizedTest
