@@ -232,6 +232,21 @@ class TransferCommandsTest {
     assertThat(cluster.queryField("scan reused", "key")).containsOnly("n", "o");
   }
 
+  /** The region of "h" gets no row of the first load, so it has no range with that id. */
+  @Test
+  @Tag("expected-failure")
+  void bulkImportRejectsReusedIdInRegionWithoutItsRows() throws IOException {
+    cluster.execute("table create sparse --family f --split-key g --split-key p").expectSuccess();
+    String command = "import sparse %s --key-columns van --bulk --load-id nightly";
+    String rows = "van,q\nb,1\nx,1\n";
+    cluster.execute(command.formatted(writeFile(rows))).expectSuccess();
+
+    cluster.execute(command.formatted(writeFile("van,q\nh,2\n"))).expectSuccess();
+
+    assertThat(cluster.execute(command.formatted(writeFile(rows))).errors())
+        .contains("had other rows");
+  }
+
   @Test
   void bulkImportLoadsNoFileBeforeItRejectsReusedId() throws IOException {
     cluster.execute("table create preflight --family f --split-key m").expectSuccess();

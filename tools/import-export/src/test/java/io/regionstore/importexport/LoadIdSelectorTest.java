@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.regionstore.client.OperatorClient.LoadStatus;
+import io.regionstore.protocol.ByteWriter;
 import io.regionstore.protocol.KeyRange;
+import io.regionstore.protocol.PackedMutations;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +36,25 @@ class LoadIdSelectorTest {
         .isEqualTo(createSelector(1, /* isApplied= */ true).selectStoredId(loadId));
     assertThatThrownBy(() -> createSelector(2, /* isApplied= */ true).selectStoredId(loadId))
         .hasMessageContaining("had other rows");
+  }
+
+  /** Regions store both values, so a release with others could not resume an earlier load. */
+  @Test
+  void keepsRowChecksumAndStoredIdStableAcrossReleases() throws IOException {
+    var cells = new ByteWriter(0);
+    PackedMutations.writeSetCell(
+        cells, 1, new byte[] {'q'}, PackedMutations.SERVER_TIMESTAMP, new byte[] {'1'});
+    PackedMutations.writeSetCell(cells, 2, new byte[] {'q'}, 7, new byte[] {'2'});
+    byte[] packedCells = Arrays.copyOf(cells.getArray(), cells.getLength());
+    var checksum = new RowChecksum(List.of("g", "f"));
+    checksum.acceptRow(new byte[] {'a'}, packedCells);
+    checksum.acceptRow(new byte[] {'b'}, packedCells);
+
+    long rowChecksum = checksum.computeValue();
+
+    assertThat(rowChecksum).isEqualTo(0xE1528AEE8ECBEF53L);
+    assertThat(createSelector(rowChecksum, /* isApplied= */ true).selectStoredId("first").loadId())
+        .isEqualTo(0x33418B1F8ECBEF53L);
   }
 
   private LoadIdSelector createSelector(long rowChecksum, boolean isApplied) {
