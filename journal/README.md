@@ -452,6 +452,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A promotion during a repeated copy omits rows from before `complete_until`](bugs/promotion-during-repeated-copy-omits-rows.md)
 - [A promotion or restore during a wrong jump keeps its extension](bugs/promotion-keeps-extension-of-wrong-jump.md)
 - [A restore soon after a clock correction returns expired cells](bugs/prompt-restore-returns-expired-cells.md)
+- [No correction of the clocks ends a proved pause](bugs/proved-lag-outlasts-clock-correction.md)
 - [After a downtime and a rule change, a time-range delete is rejected or erases hidden cells](bugs/provisional-rule-change-rejects-delete.md)
 - [Prune could not run in a full store](bugs/prune-cannot-run-in-full-store.md)
 - [`prune` misses a running restore](bugs/prune-misses-reader.md)
@@ -483,6 +484,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A file server behind a rejecting firewall gets no relay](bugs/refused-file-server-gets-no-relay.md)
 - [A refused promotion leaves the replica stopped](bugs/refused-promotion-stops-replica.md)
 - [A region never moves to its files if the racks' region servers are partitioned too](bugs/region-never-moves-across-partitioned-racks.md)
+- [A slew of a region server's host proves a pause](bugs/region-server-slew-proves-pause.md)
 - [A region stays on a server that reaches no copy of its files](bugs/region-stays-in-rack-without-its-files.md)
 - [Batches that the gateway rejects keep their streams and exhaust the Java client's memory](bugs/rejected-batches-retain-client-memory.md)
 - [On full disks, a rejected drain led to a takeover that exhausted the reserve](bugs/rejected-drain-exhausts-reserve.md)
@@ -543,6 +545,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A returning coordinator made a healthy replacement leave the quorum](bugs/returning-peer-supersedes-replacement.md)
 - [After the loss of two of ten file servers, repair filled the disks and stalled](bugs/returns-to-replicas-fill-the-disks.md)
 - [A gateway counted as stopped once another machine had its address](bugs/reused-address-hides-a-gateway.md)
+- [A reused load id blocks the resumption of its first load](bugs/reused-load-id-blocks-resumption.md)
 - [A verified backup cannot be restored, because the master has grown its schema](bugs/revised-rule-history-blocks-restore.md)
 - [After a growth, two copies of the rights counted as a majority](bugs/revocation-misses-coordinators-after-growth.md)
 - [A revoked client kept its access through a paused or cut-off process](bugs/revoked-client-keeps-access.md)
@@ -574,6 +577,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [The Kafka sink commits past a record whose dead letter has failed](bugs/sink-drops-record-when-dead-letter-fails.md)
 - [An outage exhausts the heap of the Kafka sink's worker](bugs/sink-exhausts-worker-heap-in-outage.md)
 - [The Kafka sink fails if a pause interrupts an assignment](bugs/sink-fails-after-interrupted-assignment.md)
+- [A late request of the Kafka sink outlives the task's membership](bugs/sink-late-request-outlives-membership.md)
 - [The Kafka sink mixes two records with the same key and timestamp](bugs/sink-mixes-records-with-same-timestamp.md)
 - [The Kafka sink rejects doubles that RapidJSON has printed](bugs/sink-rejects-doubles-with-inexact-last-digit.md)
 - [The Kafka sink rejects a real `-1`, and stores a changed one after a cast](bugs/sink-rejects-number-beside-unstored-one.md)
@@ -583,6 +587,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [The Kafka sink stores one field's digits in another](bugs/sink-stores-digits-of-other-field.md)
 - [The Kafka sink stores `18446744073709551615` as `-1`](bugs/sink-stores-other-number-than-record.md)
 - [The Kafka sink stores what the converter has cast to a declared type](bugs/sink-stores-value-cast-to-declared-type.md)
+- [The Kafka sink writes nothing while commits are slow](bugs/sink-writes-nothing-with-slow-commits.md)
 - [The Kafka sink swaps two records with the same key and timestamp](bugs/sink-writes-rows-of-revoked-partition.md)
 - [A time service that slews the clocks erases cells early](bugs/slewed-clocks-erase-cells.md)
 - [A correction in many steps expires puts early](bugs/slewed-correction-drops-lifetime-extensions.md)

@@ -37,6 +37,11 @@ All 294 mutants ran at `c3bc53c3`, and four were not caught. One no longer compi
 | 5102 | 3,203 | 3,464 | 16.6 |
 | 8144 | 2,432 | 2,421 | 27.5 |
 
+## Failures on overloaded CPUs
+
+At a load average above 200 on 32 cores, two tests failed once each. `SecureClusterTest#revocationAppliesToPausedGateway` got no response from a coordinator within 3 s.
+In `UnauthorizedCallerTest`, some calls waited until their deadline. The gateway's log has a pause of 2.4 s, and it [admits a client](../bugs/client-without-rights-fills-gateway-memory.md) whose check takes over 2 s. Neither test was changed.
+
 ## Not measured
 
 - The main job at full size. [Short runs](cost-of-fixes-after-0.4.md) give its cost.
@@ -59,10 +64,14 @@ These come from reading the code. None was reproduced.
 
 ### Clocks
 
+- A pause could count twice after queued heartbeats, until the next vote. A proved lead could be lowered twice while the master's host slews forward.
+- Once, short repeated pauses of the master's host left a step of 1.5 s unconfirmed.
 - Once, `clock status` found no active master for 30 s after a pause, and once a master refused connections after one. Neither log was kept. A later tester twice found a process unreachable after an emulated pause, and did not rule out the harness.
 
 ### Masters and the file service
 
+- Without a coordinator quorum, each log can retain 32 MiB for a hung disk, and its retries could outgrow a very slow link.
+- Two simulations each logged a leaked buffer, from `UnsentChunks.addBytes` and `RestoreFileWriter.writeChunk`. Whether a simulated kill caused that was not checked.
 - A wrong replica on a file server of 0.4.0 cannot be verified, so each conversion builds and deletes all shards.
 - Small replay spills use a disk's last free bytes before its reserve file. In a third run, a disk that a coordinator shared fell from 12 MiB to 112 KiB for about a second, and then kept over 4 MiB. No coordinator failed in 150 s, but one that writes in that second could.
 - Once, a paused region server refused connections afterwards, with `master.failure-timeout=300s`. Its log was not kept.
@@ -75,6 +84,7 @@ These come from reading the code. None was reproduced.
 
 ### Clients and the gateway
 
+- `JsonConverter` may turn a number in an optional `string` field into null, so that the sink stores no cell.
 - In one run on overloaded CPUs, a Connect worker refused connections after a pause of 9 s. Its log was not kept.
 - A gateway of 0.4.0 rejected a query within 31 bytes of the limit that a newer one had prepared.
 - Under a byte limit, a large get delays small ones.
