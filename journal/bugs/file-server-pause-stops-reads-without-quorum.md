@@ -26,7 +26,8 @@ After pauses of 7 s and 20 s, the tester's script now has no failed request at i
 A log still waits for the quorum if no segment has two writable replicas:
 
 - Two of its file servers restart (`resumesAfterRestartOfTwoFileServers`). A restart fences every replica, because no fence is stored.
-- One was dropped in an earlier outage, and another then dies. The dropped replica lacks appends, and its final length may be in the catalog.
+- [Two disks fail a write](write-error-stops-log-without-quorum.md).
+- One was dropped in an earlier outage, and another then dies (`resumesIfFileServerDiesAfterTimeoutOfAnother`). The dropped replica lacks appends, and its final length may be in the catalog.
 - The segments closed while the coordinators still responded, and the quorum is lost before the file servers return (`resumesIfCoordinatorsFailDuringOutage`).
 
 Each needs a segment that is created without the catalog, or a closed replica that becomes writable again. The recovery of a log relies on neither happening, so no fix was attempted.

@@ -41,6 +41,9 @@ public interface FileWriter {
    */
   void setRetryCondition(BooleanSupplier condition);
 
+  /** Returns whether the writer has closed. That can happen without the failure of any future. */
+  boolean isClosed();
+
   /** Returns whether a replica has failed or lags, and a new file would get a better set. */
   boolean shouldReplace();
 

@@ -92,6 +92,11 @@ final class Segment {
     hasFailed = true;
   }
 
+  /** Returns whether an append or a barrier can still succeed. */
+  boolean isUsable() {
+    return !hasFailed && !writer.isClosed();
+  }
+
   /** Returns whether a new segment would have no better replicas than this one. */
   boolean isHealthy() {
     return !hasFailed && !writer.shouldReplace();

@@ -83,12 +83,12 @@ final class SegmentChain {
     return usedSegments.peekLast();
   }
 
-  /** Returns the first healthy spare, or else the first that has not failed. */
+  /** Returns the first healthy spare, or else the first usable one. */
   Optional<Segment> selectSpare() {
     return spares.stream()
         .filter(Segment::isHealthy)
         .findFirst()
-        .or(() -> spares.stream().filter(spare -> !spare.hasFailed()).findFirst());
+        .or(() -> spares.stream().filter(Segment::isUsable).findFirst());
   }
 
   /**
@@ -233,7 +233,7 @@ final class SegmentChain {
   private boolean retainIfIrreplaceable(Segment segment) {
     List<Segment> usableSegments =
         Stream.concat(Stream.ofNullable(getCurrent()), spares.stream())
-            .filter(candidate -> !candidate.hasFailed())
+            .filter(Segment::isUsable)
             .toList();
     if (!usableSegments.equals(List.of(segment))) {
       return false;

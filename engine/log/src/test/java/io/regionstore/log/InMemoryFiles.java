@@ -250,6 +250,11 @@ final class InMemoryFiles {
     public void setRetryCondition(BooleanSupplier condition) {}
 
     @Override
+    public boolean isClosed() {
+      return hasFailed;
+    }
+
+    @Override
     public long getUnreservedBytes() {
       return getAdmissibleBytes();
     }

@@ -245,6 +245,11 @@ final class ReplicatedFileWriter implements FileWriter {
     retryCondition = condition;
   }
 
+  @Override
+  public boolean isClosed() {
+    return closeReason != null;
+  }
+
   boolean isLogSegment() {
     return kind == FileKind.LOG_SEGMENT;
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.ScriptedCluster;
 import io.regionstore.faulttest.simulation.SimulatedCluster;
+import io.regionstore.simulation.SimulatedDisk.FailureMode;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,6 +57,45 @@ class LogWithoutCoordinatorsTest {
     }
   }
 
+  /** The paused server's calls time out after their barriers have succeeded on the other two. */
+  @Test
+  void resumesIfFileServerDiesDuringPauseOfAnother() {
+    for (int killDelayMillis = 3000; killDelayMillis < 5000; killDelayMillis += 250) {
+      ScriptedCluster script = startCluster(killDelayMillis);
+      killFileServerDuringPause(script, killDelayMillis);
+
+      CompletableFuture<?> write = script.table.put("b", ScriptedCluster.FAMILY, "q", "value");
+      script.simulation.runFor(RECOVERY_TIME);
+
+      assertThat(write).as("killDelayMillis=%d", killDelayMillis).isCompleted();
+      assertThat(script.get("a")).contains("value");
+    }
+  }
+
+  /** The paused server's replicas have been dropped, after the call timeout of 5 seconds. */
+  @Test
+  @Tag("expected-failure")
+  void resumesIfFileServerDiesAfterTimeoutOfAnother() {
+    ScriptedCluster script = startCluster(1);
+    killFileServerDuringPause(script, /* killDelayMillis= */ 6000);
+
+    assertReadsWaitForCoordinators(script);
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void resumesAfterWriteErrorsOnTwoDisks() {
+    ScriptedCluster script = startCluster(1);
+    script.simulation.getCoordination().setAvailable(false);
+    List<Node> servers = listFileServers(script).subList(0, 2);
+    servers.forEach(server -> server.getDisk().setFailureMode(FailureMode.WRITES));
+    CompletableFuture<?> _ = script.table.put("b", ScriptedCluster.FAMILY, "q", "value");
+    script.simulation.runFor(Duration.ofSeconds(2));
+    servers.forEach(server -> server.getDisk().setFailureMode(FailureMode.NONE));
+
+    assertReadsWaitForCoordinators(script);
+  }
+
   @Test
   @Tag("expected-failure")
   void resumesAfterRestartOfTwoFileServers() {
@@ -79,6 +119,17 @@ class LogWithoutCoordinatorsTest {
     listFileServers(script).forEach(server -> server.getProcess().resume());
 
     assertReadsWaitForCoordinators(script);
+  }
+
+  /** Stops the coordinators, pauses one file server for 7 seconds, and kills another meanwhile. */
+  private static void killFileServerDuringPause(ScriptedCluster script, int killDelayMillis) {
+    List<Node> servers = listFileServers(script);
+    script.simulation.getCoordination().setAvailable(false);
+    servers.get(0).getProcess().pause();
+    script.simulation.runFor(Duration.ofMillis(killDelayMillis));
+    servers.get(1).getProcess().kill();
+    script.simulation.runFor(Duration.ofMillis(7000 - killDelayMillis));
+    servers.get(0).getProcess().resume();
   }
 
   private static void assertReadsWaitForCoordinators(ScriptedCluster script) {

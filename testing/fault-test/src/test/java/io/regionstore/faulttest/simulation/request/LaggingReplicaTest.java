@@ -1,5 +1,6 @@
 package io.regionstore.faulttest.simulation.request;
 
+import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,8 +9,10 @@ import io.regionstore.client.BackupOptions;
 import io.regionstore.client.Retention;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.TableChange;
+import io.regionstore.protocol.ChangeQuery;
 import io.regionstore.protocol.ChangeResult;
 import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.ReadChangesRequest;
 import io.regionstore.protocol.ReadChangesResponse;
 import io.regionstore.protocol.ReplicationStatus;
 import io.regionstore.simulation.NetworkRule;
@@ -107,6 +110,28 @@ class LaggingReplicaTest extends ReplicationScenario {
     assertEqualTables();
   }
 
+  /** The new owner applies the changes of the uncopied keys since the last checkpoint again. */
+  @Test
+  @Tag("expected-failure")
+  void returnsNoUncopiedRowToEarlierStateOnServerOfPreviousRelease() {
+    replicateOldCellBehindLargeRows(/* rowCount= */ 40, Duration.ofSeconds(15));
+    hideUncopiedKeysFlagFromReplica();
+    alterSource(RELAXATION);
+    simulation.runFor(Duration.ofSeconds(15));
+    source.await(source.table.deleteRow("y"));
+    source.await(
+        source.table.mutate(RowMutation.create("z").setCell(FAMILY, "q", new byte[1 << 20])));
+    source.put("y", "after the delete");
+    assertThat(pollPresence("y", /* isPresent= */ true)).isTrue();
+    simulation.runFor(Duration.ofMillis(100));
+
+    target.crashOwner("y");
+
+    assertThat(pollPresence("y", /* isPresent= */ false)).isTrue();
+    simulation.runFor(Duration.ofSeconds(60));
+    assertEqualTables();
+  }
+
   /** A source of release 0.4.0 sends no change of the keys that the copy has yet to reach. */
   @Test
   void copiesAgainFromSourceThatOmitsUncopiedKeys() {
@@ -183,6 +208,43 @@ class LaggingReplicaTest extends ReplicationScenario {
     simulation.runFor(age);
     assertThat(target.await(target.table.get("z"))).isPresent();
     limitLinkBandwidth(/* bytesPerSecond= */ 1 << 20);
+  }
+
+  /** Release 0.4.0 sends {@code follows_uncopied_keys} as an unknown field, and never reads it. */
+  private void hideUncopiedKeysFlagFromReplica() {
+    simulation
+        .getNetwork()
+        .rewriteRequests(
+            DataMethods.READ_CHANGES,
+            request -> {
+              ReadChangesRequest.Builder rewritten = request.toBuilder();
+              for (ChangeQuery.Builder query : rewritten.getQueriesBuilderList()) {
+                query.getCursorBuilder().setFollowsUncopiedKeys(query.getCursor().hasCopyKey());
+              }
+              return rewritten.build();
+            });
+    simulation
+        .getNetwork()
+        .rewriteReplies(
+            DataMethods.READ_CHANGES,
+            response -> {
+              ReadChangesResponse.Builder rewritten = response.toBuilder();
+              for (ChangeResult.Builder result : rewritten.getResultsBuilderList()) {
+                result.getCursorBuilder().clearFollowsUncopiedKeys();
+              }
+              return rewritten.build();
+            });
+  }
+
+  /** Returns whether a read of the replica finds {@code key} in that state within 15 seconds. */
+  private boolean pollPresence(String key, boolean isPresent) {
+    for (int step = 0; step < 300; step++) {
+      if (target.await(target.table.get(key)).isPresent() == isPresent) {
+        return true;
+      }
+      simulation.runFor(Duration.ofMillis(50));
+    }
+    return false;
   }
 
   private void refreshRowAndTightenRule() {
