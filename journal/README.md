@@ -255,6 +255,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A skew of 2 s blocks scans after the loss of a host](bugs/clock-skew-blocks-scans-after-host-loss.md)
 - [After a clock steps back, a millisecond table merges versions](bugs/clock-step-back-merges-versions.md)
 - [Clones of a large table made the masters fail over repeatedly](bugs/clones-fill-master-heap.md)
+- [A closed segment counted as usable, so a log closed its last one too](bugs/closed-segment-counts-as-usable.md)
 - [A start replaced the authorities of an existing cluster](bugs/cluster-start-replaces-authorities.md)
 - [`cluster stop` succeeds without stopping, after a rename](bugs/cluster-stop-misses-renamed-cluster.md)
 - [Recurring commit delays keep a region server alive that cannot call the coordinators](bugs/commit-delays-hide-isolated-server.md)
@@ -422,6 +423,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [`--change-retention` succeeded on an old cluster, and enabled no stream](bugs/old-master-ignores-change-retention.md)
 - [A master of 0.4.0 ignores the time that a confirmation states](bugs/old-master-ignores-stated-time.md)
 - [A server of an old release joins an upgraded cluster and loses writes](bugs/old-server-joins-upgraded-cluster.md)
+- [A region server of 0.4.0 returns a replica's rows to earlier states during a repeated copy](bugs/old-server-replays-changes-during-copy.md)
 - [Older coordinators deleted files that the current ones needed](bugs/older-coordinators-delete-current-files.md)
 - [A file server that found older coordinators stopped only itself](bugs/older-coordinators-halt-the-cluster.md)
 - [Coordinators that returned to an older copy lost the later rows](bugs/older-coordinators-lose-later-rows.md)
@@ -687,6 +689,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [While every log waited for disk space, a dead server's regions got no owner](bugs/waiting-logs-prevent-takeover.md)
 - [On full disks, one waiting write stops all reads of large rows](bugs/waiting-write-stops-reads-of-large-rows.md)
 - [One batch of small mutations exhausts the heap of every region server](bugs/write-batch-exhausts-heap.md)
+- [Without a quorum of coordinators, a transient write error on two disks stops a log](bugs/write-error-stops-log-without-quorum.md)
 - [The write right sufficed to delete all rows](bugs/write-right-deletes-all-rows.md)
 - [After a server's pause, a put starts past its deadline](bugs/write-starts-after-its-deadline.md)
 - [Writers never leave a partitioned, deposed server, because it reports an overload](bugs/writer-never-leaves-partitioned-server.md)

@@ -51,6 +51,18 @@ In commit `dcaa2f50`, each write first waits for the clocks of its log's file se
 
 **Two of the three new runs missed the write p99 of 50 ms at 280,000 rows/s.** The barrier is the likely cause, but it was not measured alone. No operation failed, and no audit found a violation. The highest rate that now holds 50 ms is unknown.
 
+Commit `2740b118`, whose barrier also carries boot clocks, ran in the same way on a busier host. Again, two of its three runs missed 50 ms, and none failed an operation or an audit.
+
+| three runs each | 0.4.0 | new | ratio of the medians |
+| --- | --- | --- | --- |
+| Stolen CPU time, s | 38; 65; 9.3 | 36; 11; 0.2 | |
+| Server CPU time, µs a row | 19.7; 19.2; 17.7 | 19.4; 18.8; 16.6 | 0.98 |
+| Generator and client CPU time, µs a row | 10.2; 10.1; 9.5 | 10.5; 9.9; 9.0 | 0.98 |
+| Write p50, ms | 17.4; 17.6; 16.1 | 19.9; 18.9; 17.2 | 1.09 |
+| Write p99, ms | 42; 48; 43 | 68; 64; 43 | 1.48 |
+| Read p99, ms | 32; 39; 33 | 34; 28; 20 | 0.86 |
+| Split stall p99, ms | 48; 59; 41 | 52; 73; 48 | 1.08 |
+
 ## Failovers
 
 0.4.0 and commit `273554e3` ran alternately, three times each, with one trial per scenario and run. Each followed a run of the main job at 280,000 rows/s on the same machine.

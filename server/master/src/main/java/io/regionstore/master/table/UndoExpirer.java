@@ -135,9 +135,13 @@ public final class UndoExpirer {
   private boolean hasOutlivedUndoPeriod(SnapshotRecord snapshot) {
     SnapshotSummary summary = snapshot.getSummary();
     Duration age = agesInTerm.getAge(summary.getSnapshotId(), term.getNowNanos());
-    return age.compareTo(term.getSetting(MasterSettings.UNDO_PERIOD)) >= 0
-        && TimeUnit.MICROSECONDS.convert(age)
-            >= summary.getExpiryTimeMicros() - summary.getCreationTimeMicros();
+    // A snapshot of 0.4.0 has no uptime. Its listed interval can include an error of the clocks.
+    boolean hasLastedOwnPeriod =
+        snapshot.getExpiryUptimeMicros() == 0
+            ? TimeUnit.MICROSECONDS.convert(age)
+                >= summary.getExpiryTimeMicros() - summary.getCreationTimeMicros()
+            : snapshot.getExpiryUptimeMicros() <= clock.getUptimeMicros();
+    return hasLastedOwnPeriod && age.compareTo(term.getSetting(MasterSettings.UNDO_PERIOD)) >= 0;
   }
 
   private List<SnapshotRecord> listUndoSnapshots() {

@@ -32,6 +32,23 @@ class UndoClockStepTest {
   }
 
   @Test
+  void snapshotExpiresAfterUndoPeriodIfDropFollowsUnconfirmedStepBack() {
+    script.cluster.getNodes().forEach(node -> node.setClockOffset(Duration.ofDays(30)));
+    script.simulation.runFor(Duration.ofSeconds(10));
+    script.await(script.admin.confirmClock());
+    script.cluster.getNodes().forEach(node -> node.setClockOffset(Duration.ZERO));
+    script.simulation.runFor(Duration.ofSeconds(10));
+
+    script.await(script.admin.dropTable(TABLE));
+    script.await(script.admin.confirmClock());
+
+    script.simulation.runFor(Duration.ofSeconds(50));
+    assertThat(script.await(script.admin.listSnapshots())).hasSize(1);
+    script.simulation.runFor(Duration.ofSeconds(20));
+    assertThat(script.await(script.admin.listSnapshots())).isEmpty();
+  }
+
+  @Test
   void snapshotLastsItsPeriodAfterSettingIsLowered() {
     script.await(script.admin.dropTable(TABLE));
 
