@@ -145,9 +145,9 @@ final class LaterHeaderDetector {
       // The name of an unnamed key column equals the blank key of a bad row.
       return hasUnexpectedNames(types);
     }
-    // Only a number under names without any outweighs a second name or a missing digit.
+    // Only a NUMBER under non-numeric names outweighs a second name or a missing digit.
     if ((nameCount >= 2 || digitColumns.stream().anyMatch(index -> lacksDigit(fields, index)))
-        && (types.stream().noneMatch(FieldType::isNumeric)
+        && (!types.contains(FieldType.NUMBER)
             || nameTypes.stream().anyMatch(FieldType::isNumeric))) {
       return true;
     }

@@ -245,6 +245,9 @@ class ImporterTest {
           van       | van,speed;red,80;van,50%;blue,410
           van       | van,25%;red,8%;van,50%;blue,9%
           van       | van,2024,note;v1,80,late;van,1,remark;v2,410,early
+          id        | id,name,revenue;1,Acme,120000;id,city,2027;1,Oslo,35
+          id        | id,name,joined;1,Kim,2020-01-05;id,team,2027;1,North,35
+          city,kind | city,kind,riders;rome,bus,700000;city,kind,2027;rome,bus,35
           """)
   void stopsAtHeaderWhoseNamesAreValidValuesElsewhere(String keyColumns, String lines) {
     assertStopsAtThirdLine(lines, keyColumns);
@@ -274,6 +277,7 @@ class ImporterTest {
       strings = {
         "van,speed;red,80;van,10;blue,410",
         "van,distance;red,8000;van,2027;blue,410",
+        "van,rate;red,0.0123;van,2027;blue,410",
         "van,depot;red,north;shift,van;late,blue"
       })
   void stopsAtHeaderWhoseNamesResembleValues(String lines) throws IOException {
@@ -282,10 +286,32 @@ class ImporterTest {
     assertThat(rows).hasSize(3);
   }
 
+  /** The third line equals a row of a dictionary, as "word,Wort" under "Word,Translation". */
+  @Test
+  @Tag("expected-failure")
+  void stopsAtCapitalizedHeaderWithLowercaseKeyName() throws IOException {
+    readColumns("User,City\nkim,Paris\nuser,Team\nada,North\n", "user");
+
+    assertThat(rows).hasSize(3);
+  }
+
+  /** The third line equals a later header with a repeated name, such as ",load,load". */
+  @Test
+  @Tag("expected-failure")
+  void skipsRecordWithBlankUnnamedKeyAndErrorValues() {
+    assertStopsAtThirdLine(",speed,fuel;1,80,40;,#DIV/0!,#DIV/0!;2,41,7", "column-1");
+  }
+
   /** The third line equals a later header, such as "name,shift" or "product,NA". */
   @ParameterizedTest
   @Tag("expected-failure")
-  @ValueSource(strings = {"word,translation;door,porte;word,mot", "word,count;the,100;word,NA"})
+  @ValueSource(
+      strings = {
+        "word,translation;door,porte;word,mot",
+        "word,count;the,100;word,NA",
+        "word,2019,2020;the,500,600;word,57,NA",
+        "word,count,created;the,5,2020-01-05;word,NA,2021-03-04"
+      })
   void acceptsRowWhoseValuesResembleNames(String lines) {
     assertStopsAtThirdLine(lines, "word");
   }
