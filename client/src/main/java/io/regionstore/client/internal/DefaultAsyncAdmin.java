@@ -501,7 +501,6 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
   public CompletableFuture<ClockInfo> confirmClock(Instant expectedTime) {
     long timeMicros = TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, expectedTime));
     Arguments.checkRange("expectedTime in microseconds", timeMicros, 1, Long.MAX_VALUE / 2);
-    var request = ConfirmClockRequest.newBuilder().setExpectedTimeMicros(timeMicros).build();
     long startNanos = context.loop.getMonotonicNanos();
     return caller.startCall(
         admin ->
@@ -511,10 +510,21 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
                     before -> {
                       checkStatedTime(before, timeMicros);
                       return admin
-                          .submitCall(Kind.WRITE, AdminMethods.CONFIRM_CLOCK, () -> request)
+                          .submitCall(
+                              Kind.WRITE,
+                              AdminMethods.CONFIRM_CLOCK,
+                              () -> createConfirmRequest(timeMicros, startNanos))
                           .thenApply(after -> checkConfirmedTime(after, timeMicros, startNanos));
                     })
                 .thenApply(AdminMessages::decodeClockStatus));
+  }
+
+  /** Adds the time since {@code startNanos}, which may include a pause of the master's machine. */
+  private ConfirmClockRequest createConfirmRequest(long statedMicros, long startNanos) {
+    long elapsedMicros = (context.loop.getMonotonicNanos() - startNanos) / 1_000;
+    return ConfirmClockRequest.newBuilder()
+        .setExpectedTimeMicros(statedMicros + elapsedMicros)
+        .build();
   }
 
   /**

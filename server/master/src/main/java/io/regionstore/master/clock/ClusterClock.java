@@ -370,10 +370,13 @@ public final class ClusterClock {
                   "the time is not confirmed, because " + describeMissingMajority());
               if (expectedTimeMicros != 0) {
                 ClusterTimes.checkStatedTimeError(offsetMicros - expectedOffsetMicros);
-                voters.dismissLeadsBefore(requestMicros);
-                statedTimeRequestMicros = requestMicros;
-                leadDismissalEndMicros = getMonotonicMicros() + LEAD_DISMISSAL_MICROS;
-                updateReportedLag();
+                // A stated time that is ahead of cluster time refutes no pause.
+                if (expectedOffsetMicros - offsetMicros <= MAX_SYNCHRONIZED_LAG_MICROS) {
+                  voters.dismissLeadsBefore(requestMicros);
+                  statedTimeRequestMicros = requestMicros;
+                  leadDismissalEndMicros = getMonotonicMicros() + LEAD_DISMISSAL_MICROS;
+                  updateReportedLag();
+                }
               }
               StoreException.checkArgument(
                   hasMajority(), "the time is not confirmed, because " + describeMissingMajority());

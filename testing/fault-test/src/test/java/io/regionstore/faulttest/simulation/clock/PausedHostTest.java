@@ -4,6 +4,7 @@ import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.client.ClockInfo;
 import io.regionstore.client.Retention;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.Scan;
@@ -11,7 +12,9 @@ import io.regionstore.client.TableChange;
 import io.regionstore.coordination.WallClockService;
 import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.faulttest.simulation.Node.Role;
+import io.regionstore.protocol.AdminMethods;
 import io.regionstore.protocol.ClusterMethods;
+import io.regionstore.rpc.RpcMethod;
 import io.regionstore.simulation.NetworkRule;
 import java.time.Duration;
 import java.time.Instant;
@@ -502,6 +505,64 @@ class PausedHostTest extends ClockScenario {
     script.assertRejected(confirmation, "has measured a pause");
   }
 
+  @Test
+  void statedTimeThatWaitsForPausedMasterDismissesNoPause() {
+    script.assertRejected(
+        confirmTimeAcrossPause(AdminMethods.GET_CLOCK_STATUS), "differs from the stated time");
+
+    assertThat(script.await(script.admin.getClockStatus()).hasMajority()).isFalse();
+  }
+
+  /** The master takes the stated time as that of the request's arrival. */
+  @Test
+  @Tag("expected-failure")
+  void statedTimeDismissesPauseBetweenSendingAndArrival() {
+    ClockInfo status = script.await(confirmTimeAcrossPause(AdminMethods.CONFIRM_CLOCK));
+
+    assertThat(status.hasMajority()).isTrue();
+  }
+
+  @Test
+  void statedTimeDismissesNoShortPauseThatItIncludes() {
+    Duration pause = Duration.ofSeconds(4);
+    pauseAllButOneFileServer(pause);
+
+    script.assertRejected(
+        script.admin.confirmClock(getWallClockTime().plus(pause)), "has measured a pause");
+  }
+
+  /** The client cannot measure the time between the reading of the clock and its own start. */
+  @Test
+  @Tag("expected-failure")
+  void statedTimeDismissesPauseThatIsShorterThanCommandStart() {
+    Duration pause = Duration.ofSeconds(3);
+    pauseAllButOneFileServer(pause);
+    Instant statedTime = getWallClockTime().plus(pause);
+    script.simulation.runFor(Duration.ofSeconds(4));
+    assertThat(script.await(script.admin.getClockStatus()).hasMajority()).isFalse();
+
+    assertThat(script.await(script.admin.confirmClock(statedTime)).hasMajority()).isTrue();
+  }
+
+  /** States the true time. The request of {@code delayedMethod} arrives after a pause of 10 s. */
+  private CompletableFuture<ClockInfo> confirmTimeAcrossPause(RpcMethod<?, ?> delayedMethod) {
+    NetworkRule rule =
+        script
+            .simulation
+            .getNetwork()
+            .delayMessages(NetworkRule.matchRequests(delayedMethod), Duration.ofSeconds(13));
+    CompletableFuture<ClockInfo> confirmation = script.admin.confirmClock(getWallClockTime());
+    script.simulation.runUntil(() -> rule.getMatchCount() > 0, Duration.ofSeconds(10));
+    pauseAllButOneFileServer(Duration.ofSeconds(10));
+    rule.remove();
+    return confirmation;
+  }
+
+  private void pauseAllButOneFileServer(Duration pause) {
+    pauseMachines(listLiveNodesExcept(script.cluster.getNodes(Role.FILE_SERVER).getFirst()), pause);
+    script.simulation.runFor(Duration.ofSeconds(2));
+  }
+
   private Instant getWallClockTime() {
     return Instant.EPOCH.plus(getWallClockMicros(), ChronoUnit.MICROS);
   }
@@ -786,12 +847,16 @@ class PausedHostTest extends ClockScenario {
 
   /** Stops the processes and all clocks of {@code nodes} for {@link #PAUSE}. */
   private void pauseMachines(List<Node> nodes) {
+    pauseMachines(nodes, PAUSE);
+  }
+
+  private void pauseMachines(List<Node> nodes, Duration pause) {
     nodes.forEach(node -> node.getProcess().pause());
-    script.simulation.runFor(PAUSE);
+    script.simulation.runFor(pause);
     for (Node node : nodes) {
-      node.getProcess().omitMonotonicTime(PAUSE);
-      node.getBootClock().addRunningTime(PAUSE.negated());
-      node.setClockOffset(PAUSE.negated());
+      node.getProcess().omitMonotonicTime(pause);
+      node.getBootClock().addRunningTime(pause.negated());
+      node.setClockOffset(pause.negated());
       node.getProcess().resume();
     }
   }
