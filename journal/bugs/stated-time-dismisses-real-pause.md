@@ -23,6 +23,7 @@ If the operator's clock is over 1 s ahead of correct hosts, `--time` ends no fal
 ## What remains
 
 The master takes the stated time as that of the request's arrival. So a pause between the sending and the arrival, or before a resend, is still dismissed. The request could carry the master's monotonic time from the status response, and dismiss only earlier leads. That was not tried.
+On real processes under load, with the fix, a pause of 10 s that began 2 s after the command started was dismissed, and 95 puts under an age limit were backdated by 10 s (one run). The timing fits this case, but the cause was not traced.
 The stated time is also behind by the command's start, and by up to 1 s if it has whole seconds. A pause that exceeds this by under 1 s is still dismissed.
 
 **Tests.** In `PausedHostTest`: `statedTimeThatWaitsForPausedMasterDismissesNoPause`, `statedTimeDismissesNoShortPauseThatItIncludes`, and the expected failures `statedTimeDismissesPauseBetweenSendingAndArrival` and `statedTimeDismissesPauseThatIsShorterThanCommandStart`.
