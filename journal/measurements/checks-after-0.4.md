@@ -24,6 +24,9 @@ The 216 scripts of earlier bugs ran at `c3bc53c3` on shared CPUs, in their defau
 | 2 | No verdict, because the set-up now meets a deliberate refusal: of an increment, and of `prune` during a restore |
 | 1 | Not run, because it needs a build of 0.1.0 |
 
+All but the three scripts for scale ran again on shared CPUs: 173 at `68a487b2`, the 10 on streams at `4bc09f92`, and the 30 on clocks and older backup bugs at `fda9993a`. The promise held in 208, and the other five were those of the last four rows.
+Three of the 208 first timed out on overloaded CPUs, two of them twice. They held at `fda9993a`, those two only on CPUs of their own. A tester also ran the 16 scripts on loads and imports at `f73c3e92`, which all held.
+
 ## Mutants
 
 All 294 mutants ran at `c3bc53c3`, and four were not caught. One no longer compiled, one no longer removed its rule, and a second check covered the rule of another. The fourth's test was skipped, because the runner's copy lacked SeaweedFS. All four are caught after their repair. The 43 that were added or changed up to `68a487b2` were all caught at that commit.
@@ -41,6 +44,11 @@ All 294 mutants ran at `c3bc53c3`, and four were not caught. One no longer compi
 
 At a load average above 200 on 32 cores, two tests failed once each. `SecureClusterTest#revocationAppliesToPausedGateway` got no response from a coordinator within 3 s.
 In `UnauthorizedCallerTest`, some calls waited until their deadline. The gateway's log has a pause of 2.4 s, and it [admits a client](../bugs/client-without-rights-fills-gateway-memory.md) whose check takes over 2 s. Neither test was changed.
+
+## The latest testers
+
+Testers tried each group of fixes up to `4b5772fc`, and most groups had a gap or a regression. The small corrections after that commit have only their tests and scripts.
+History checkers found no lost, doubled or stale write in about 230,000 operations at `68a487b2`, and in about 410,000 at `f8b09b07` without a stable coordinator quorum.
 
 ## Not measured
 
