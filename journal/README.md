@@ -583,6 +583,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [The Kafka sink mixes two records with the same key and timestamp](bugs/sink-mixes-records-with-same-timestamp.md)
 - [The Kafka sink rejects doubles that RapidJSON has printed](bugs/sink-rejects-doubles-with-inexact-last-digit.md)
 - [The Kafka sink rejects a real `-1`, and stores a changed one after a cast](bugs/sink-rejects-number-beside-unstored-one.md)
+- [The Kafka sink rejects a correct 0 or false beside a dropped field of the wrong type](bugs/sink-rejects-zero-beside-dropped-field.md)
 - [The Kafka sink stores an unpaired surrogate as `?`](bugs/sink-replaces-unpaired-surrogate.md)
 - [The Kafka sink skips 500 records if it is resumed during a rebalance](bugs/sink-skips-records-after-resume-in-rebalance.md)
 - [The Kafka sink stalls after a resume with a full buffer](bugs/sink-stalls-after-resume-with-full-buffer.md)
@@ -624,6 +625,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A started copy of the directories destroys rows of the original](bugs/started-copy-destroys-rows-of-original.md)
 - [A copy of the data directories, started at other addresses, destroyed rows of the original](bugs/started-copy-of-cluster-destroys-original-rows.md)
 - [A server's own background threads silence it on busy CPUs](bugs/starved-threads-delay-safepoints.md)
+- [A true stated time dismisses a real pause](bugs/stated-time-dismisses-real-pause.md)
 - [A corrected step back after a long downtime returns expired cells](bugs/step-back-after-long-downtime.md)
 - [After a downtime, puts during a step back expire at the correction](bugs/step-back-after-restart-loses-new-puts.md)
 - [A corrected step back returns expired cells permanently](bugs/step-back-at-finalization.md)
