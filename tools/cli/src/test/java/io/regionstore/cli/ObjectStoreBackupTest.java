@@ -91,7 +91,8 @@ class ObjectStoreBackupTest {
     assertThat(cluster.executeForJson("scan restored"))
         .hasSize(200)
         .isEqualTo(cluster.executeForJson("scan readings"));
-    try (Stream<Path> paths = Files.walk(clusterDirectory)) {
+    // The servers delete files in their data directories, which are below the logs.
+    try (Stream<Path> paths = Files.walk(clusterDirectory, /* maxDepth= */ 2)) {
       assertThat(paths.filter(path -> path.toString().endsWith(".log")))
           .isNotEmpty()
           .allSatisfy(
