@@ -116,7 +116,10 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
             environment, fileService, new LogRecordWriter(records, logId), logId, this);
   }
 
-  /** Completes once the first segment is listed. */
+  /**
+   * Completes once the log has a current segment. Every later record lists one, which a replay
+   * requires. A spare is not enough, because it is dropped if it fails.
+   */
   CompletableFuture<WriteAheadLog> start() {
     PeriodicTasks.repeatAtInterval(
         loop, CHECK_INTERVAL, () -> closedFailure == null, this::runPeriodicCheck);
@@ -268,7 +271,6 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
   @Override
   public void handleSpareListed() {
     rollIfDue();
-    startedFuture.complete(this);
   }
 
   @Override
@@ -455,6 +457,8 @@ final class ReplicatedLog implements WriteAheadLog, SegmentChain.Listener {
     clockBarrierPacer.scheduleSend(false);
     if (hasPredecessor) {
       environment.reachFailpoint(Failpoint.LOG_ROLLED);
+    } else {
+      startedFuture.complete(this);
     }
   }
 

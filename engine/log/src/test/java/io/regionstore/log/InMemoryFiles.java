@@ -35,6 +35,7 @@ final class InMemoryFiles {
     boolean isSealed;
     boolean isStalled;
     boolean shouldReplace;
+    boolean isWriterClosed;
 
     /** Completes when the file's servers have stored a catalog version. */
     CompletableFuture<Void> catalogVersionSync = Futures.completedVoid();
@@ -47,6 +48,11 @@ final class InMemoryFiles {
   }
 
   final NavigableMap<Long, StoredFile> filesById = new TreeMap<>();
+  boolean isCreationStalled;
+
+  /** How many of the next writers close because their servers store no catalog version. */
+  int closingWriterCount;
+
   int failingReadCount;
   int appendCount;
   int barrierCount;
@@ -83,6 +89,9 @@ final class InMemoryFiles {
     @Override
     public CompletableFuture<FileWriter> createFile(
         FileKind kind, long creatorId, long expectedLength) {
+      if (isCreationStalled) {
+        return new CompletableFuture<>();
+      }
       return callRemotely(
           () -> {
             var file = new StoredFile();
@@ -193,7 +202,7 @@ final class InMemoryFiles {
       return client
           .callRemotely(
               () -> {
-                if (file.isFenced || hasFailed) {
+                if (file.isFenced || isClosed()) {
                   throw new StoreException(ErrorCode.FENCED, "fileId=" + fileId);
                 }
                 operation.run();
@@ -238,6 +247,10 @@ final class InMemoryFiles {
 
     @Override
     public CompletableFuture<Void> checkCoordinatorsAreCurrent() {
+      if (closingWriterCount > 0) {
+        closingWriterCount--;
+        file.isWriterClosed = true;
+      }
       return Futures.completedVoid();
     }
 
@@ -251,7 +264,7 @@ final class InMemoryFiles {
 
     @Override
     public boolean isClosed() {
-      return hasFailed;
+      return hasFailed || file.isWriterClosed;
     }
 
     @Override
@@ -271,7 +284,7 @@ final class InMemoryFiles {
 
     @Override
     public boolean shouldReplace() {
-      return file.shouldReplace;
+      return file.shouldReplace || file.isWriterClosed;
     }
 
     @Override

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicatedLogTest {
   /** Four entries of this size fill a segment. */
@@ -156,6 +157,33 @@ class ReplicatedLogTest {
     fixture.writer.getContext().environment().getEventLoop().execute(() -> sync.complete(null));
     fixture.await(append);
     assertThat(fixture.recoverLsns(0)).containsExactly(1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 5})
+  void replaysStartedLogAfterFailureOfAllSegments(int closingWriterCount) {
+    files.closingWriterCount = closingWriterCount;
+    fixture.await(fixture.writerService.createLog(LOG_ID));
+
+    files.isCreationStalled = true;
+    simulation.runFor(Duration.ofMillis(10));
+    files.filesById.values().forEach(file -> file.isFenced = true);
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(fixture.recoverLsns(0)).isEmpty();
+  }
+
+  @Test
+  void keepsStalledSegmentIfWritersOfSparesAreClosed() {
+    WriteAheadLog log = fixture.createLog();
+    files.isCreationStalled = true;
+    files.filesById.values().forEach(file -> file.isStalled = true);
+    files.filesById.tailMap(2L).values().forEach(file -> file.isWriterClosed = true);
+
+    CompletableFuture<Void> _ = fixture.appendEntry(log, 1);
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(files.filesById.get(1L).isFenced).isFalse();
   }
 
   @Test
