@@ -54,8 +54,10 @@ test-start-host:
 	scripts/test-start-host $(report_time)
 
 # The two longest jobs divide their test classes among JVMs, which cannot share jqwik's database.
-test-testing/fault-test test-tools/cli: FORK_OPTIONS := \
-  -DforkCount=$(shell echo $$((1 + $(CORE_COUNT) / 24))) -Djqwik.database=
+# The argument is the number of cores per additional JVM.
+get_fork_options = -DforkCount=$(shell echo $$((1 + $(CORE_COUNT) / $1))) -Djqwik.database=
+test-testing/fault-test: FORK_OPTIONS := $(call get_fork_options,10)
+test-tools/cli: FORK_OPTIONS := $(call get_fork_options,24)
 
 $(MODULE_JOBS): test-%: build
 	$(call run_tests,$*,$(call get_test_pattern,$*)$(comma)!ClusterSimulationTest) $(FORK_OPTIONS) \
