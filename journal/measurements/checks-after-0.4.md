@@ -68,6 +68,7 @@ These come from reading the code. None was reproduced.
 - In a row within 9 bytes of 32 MiB, an overwrite of equal size was once rejected after a rule change.
 - A restore's clone and `createReplica` send no drop count, so after over 512 drops between two attempts they could recreate a dropped table.
 - A resumed import [can count earlier rows as its own](../bugs/resumed-import-counts-earlier-rows.md) after a merge, in its report.
+- A request that only checks a load file renews the deadline of a running load of the same file, even an expired one.
 - Range deletes twice locked their keys for over a minute in a restart on overloaded CPUs. A [likely cause](../bugs/range-delete-waits-for-throttled-flush.md) is fixed, but that duration was not reproduced.
 
 ### Clocks
@@ -79,6 +80,7 @@ These come from reading the code. None was reproduced.
 ### Masters and the file service
 
 - Without a coordinator quorum, each log can retain 32 MiB for a hung disk, and its retries could outgrow a very slow link.
+- A log's segment whose retries have succeeded is still closed at the next read of the log's record. If the quorum ends again before a spare exists, the log waits for it.
 - Two simulations each logged a leaked buffer, from `UnsentChunks.addBytes` and `RestoreFileWriter.writeChunk`. Whether a simulated kill caused that was not checked.
 - A wrong replica on a file server of 0.4.0 cannot be verified, so each conversion builds and deletes all shards.
 - Small replay spills use a disk's last free bytes before its reserve file. In a third run, a disk that a coordinator shared fell from 12 MiB to 112 KiB for about a second, and then kept over 4 MiB. No coordinator failed in 150 s, but one that writes in that second could.
@@ -93,6 +95,7 @@ These come from reading the code. None was reproduced.
 ### Clients and the gateway
 
 - `JsonConverter` may turn a number in an optional `string` field into null, so that the sink stores no cell.
+- The sink's longest lease plus its operation timeout equals the session timeout, with no margin. With `group.instance.id`, a fenced task that reaches no broker may write until its lease ends.
 - In one run on overloaded CPUs, a Connect worker refused connections after a pause of 9 s. Its log was not kept.
 - A gateway of 0.4.0 rejected a query within 31 bytes of the limit that a newer one had prepared.
 - Under a byte limit, a large get delays small ones.
