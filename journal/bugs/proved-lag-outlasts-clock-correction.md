@@ -10,7 +10,7 @@ The proved bound is the former cluster time plus the pause, so the 3 s of the co
 
 ## Fix
 
-A confirmation with a stated time dismisses every lead that precedes the request, once a majority's time is within 5 s of it. For 2 s, the heartbeats make the region servers dismiss theirs too, including those of file servers that are down.
+A confirmation with a stated time dismisses every lead [that it refutes](stated-time-dismisses-real-pause.md), once a majority's time is within 5 s of it. For 2 s, the heartbeats make the region servers dismiss theirs too, including those of file servers that are down.
 The refusal and `check` now name the pause and that command. `--yes` alone dismisses nothing, because a majority that has paused reports a time that is behind.
 
 On real processes, puts resumed at `clock confirm --yes --time`, with a longest gap of 0.1 s in the next 10 s (one run).

@@ -4,6 +4,7 @@ import io.regionstore.client.internal.core.BlockingCaller;
 import io.regionstore.protocol.SnapshotPage;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 
@@ -170,6 +171,11 @@ public final class Admin {
   /** See {@link AsyncAdmin#confirmClock(Instant)}. */
   public ClockInfo confirmClock(Instant expectedTime) {
     return caller.awaitWrite(() -> admin.confirmClock(expectedTime));
+  }
+
+  /** See {@link AsyncAdmin#confirmClock(Instant, Duration)}. */
+  public ClockInfo confirmClock(Instant statedTime, Duration elapsedTime) {
+    return caller.awaitWrite(() -> admin.confirmClock(statedTime, elapsedTime));
   }
 
   public CheckResult checkCluster() {

@@ -188,7 +188,15 @@ public interface AsyncAdmin {
    * States that it is now {@code expectedTime}, and confirms the cluster time only if it is within
    * 5 seconds of that. Otherwise it fails with {@link InvalidRequestException}.
    */
-  CompletableFuture<ClockInfo> confirmClock(Instant expectedTime);
+  default CompletableFuture<ClockInfo> confirmClock(Instant expectedTime) {
+    return confirmClock(expectedTime, Duration.ZERO);
+  }
+
+  /**
+   * As {@link #confirmClock(Instant)}, for a {@code statedTime} that was read {@code elapsedTime}
+   * ago. It dismisses no pause of the hosts that follows that reading.
+   */
+  CompletableFuture<ClockInfo> confirmClock(Instant statedTime, Duration elapsedTime);
 
   /**
    * Verifies the cluster's invariants. A wait for an absent node is a violation of {@code

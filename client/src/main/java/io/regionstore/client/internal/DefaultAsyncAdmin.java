@@ -498,9 +498,12 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
   }
 
   @Override
-  public CompletableFuture<ClockInfo> confirmClock(Instant expectedTime) {
-    long timeMicros = TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, expectedTime));
-    Arguments.checkRange("expectedTime in microseconds", timeMicros, 1, Long.MAX_VALUE / 2);
+  public CompletableFuture<ClockInfo> confirmClock(Instant statedTime, Duration elapsedTime) {
+    long statedMicros = TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, statedTime));
+    long elapsedMicros = TimeUnit.MICROSECONDS.convert(elapsedTime);
+    Arguments.checkRange("the stated time in microseconds", statedMicros, 1, Long.MAX_VALUE / 2);
+    Arguments.checkRange("elapsedTime in microseconds", elapsedMicros, 0, Long.MAX_VALUE / 4);
+    long timeMicros = statedMicros + elapsedMicros;
     long startNanos = context.loop.getMonotonicNanos();
     return caller.startCall(
         admin ->
@@ -513,17 +516,31 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
                           .submitCall(
                               Kind.WRITE,
                               AdminMethods.CONFIRM_CLOCK,
-                              () -> createConfirmRequest(timeMicros, startNanos))
+                              () ->
+                                  createConfirmRequest(
+                                      before, statedMicros, advanceTime(timeMicros, startNanos)))
                           .thenApply(after -> checkConfirmedTime(after, timeMicros, startNanos));
                     })
                 .thenApply(AdminMessages::decodeClockStatus));
   }
 
   /** Adds the time since {@code startNanos}, which may include a pause of the master's machine. */
-  private ConfirmClockRequest createConfirmRequest(long statedMicros, long startNanos) {
-    long elapsedMicros = (context.loop.getMonotonicNanos() - startNanos) / 1_000;
+  private long advanceTime(long timeMicros, long startNanos) {
+    return timeMicros + (context.loop.getMonotonicNanos() - startNanos) / 1_000;
+  }
+
+  /**
+   * {@code expectedMicros} lacks the time between the reading of a clock and the call, which can
+   * equal a pause. So this machine's wall clock must refute that pause too.
+   */
+  private ConfirmClockRequest createConfirmRequest(
+      ClockStatus status, long statedMicros, long expectedMicros) {
+    long latestMicros = Math.max(expectedMicros, context.environment.getWallClockMicros());
     return ConfirmClockRequest.newBuilder()
-        .setExpectedTimeMicros(statedMicros + elapsedMicros)
+        .setExpectedTimeMicros(expectedMicros)
+        .setStatedTimeMicros(statedMicros)
+        .setMasterTerm(status.getMasterTerm())
+        .setMaxClockOffsetMicros(latestMicros - status.getMonotonicClockMicros())
         .build();
   }
 
@@ -545,8 +562,7 @@ final class DefaultAsyncAdmin implements AsyncAdmin {
 
   /** A master of 0.4.0 also confirms a jump that follows {@link #checkStatedTime}. */
   private ClockStatus checkConfirmedTime(ClockStatus status, long statedMicros, long startNanos) {
-    long elapsedMicros = (context.loop.getMonotonicNanos() - startNanos) / 1_000;
-    long leadMicros = status.getClusterTimeMicros() - statedMicros - elapsedMicros;
+    long leadMicros = status.getClusterTimeMicros() - advanceTime(statedMicros, startNanos);
     if (!status.getChecksExpectedTime()
         && leadMicros > ClusterTimes.MAX_CONFIRMATION_ERROR_MICROS) {
       throw new OutcomeUnknownException(

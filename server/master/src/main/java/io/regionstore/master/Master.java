@@ -148,7 +148,7 @@ public final class Master implements Service {
         (master, request) ->
             master
                 .clock
-                .confirmTime(request.getExpectedTimeMicros())
+                .confirmTime(request)
                 .thenCompose(
                     status ->
                         Futures.awaitEnd(master.tableAdmin.lowerStreamStarts())

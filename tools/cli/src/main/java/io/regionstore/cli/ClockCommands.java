@@ -62,7 +62,7 @@ final class ClockCommands {
           ClockResult.fromInfo(
               expectedTime == null && confirmation.hasYesOption()
                   ? admin.confirmClock()
-                  : admin.confirmClock(time.plusNanos(System.nanoTime() - startNanos))));
+                  : admin.confirmClock(time, Duration.ofNanos(System.nanoTime() - startNanos))));
     }
   }
 

@@ -13,6 +13,7 @@ import io.regionstore.master.term.MasterTerm;
 import io.regionstore.protocol.AgeLimits;
 import io.regionstore.protocol.ClockStatus;
 import io.regionstore.protocol.ClusterTimes;
+import io.regionstore.protocol.ConfirmClockRequest;
 import io.regionstore.protocol.HeartbeatRequest;
 import io.regionstore.protocol.LifetimeExtension;
 import io.regionstore.protocol.LifetimeExtensions;
@@ -105,10 +106,10 @@ public final class ClusterClock {
   /** The file servers whose clocks the last vote lacks, or whose leads it has not refuted. */
   private List<String> unreadFileServerNames = List.of();
 
-  /** The monotonic time of the last request whose stated time was correct. */
-  private long statedTimeRequestMicros;
+  /** The last correct stated time has refuted the leads that precede this monotonic time. */
+  private long refutedLeadsEndMicros;
 
-  /** Until this monotonic time, heartbeats present that request as a vote on all file servers. */
+  /** Until this monotonic time, heartbeats present that statement as a vote on all file servers. */
   private long leadDismissalEndMicros = Long.MIN_VALUE;
 
   /** As {@link #voteStartMicros}, for the last vote that has bounded the lag. */
@@ -319,6 +320,8 @@ public final class ClusterClock {
                 : 0)
         .setHasMajority(hasMajority())
         .setChecksExpectedTime(true)
+        .setMasterTerm(term.getNumber())
+        .setMonotonicClockMicros(getMonotonicMicros())
         .setLacksMajorityWithoutMaster(!voters.hasMajorityWithout(term.getContext().name()))
         .addAllUnresponsiveProcessNames(voters.listUnresponsiveNames())
         .build();
@@ -353,12 +356,11 @@ public final class ClusterClock {
    * may just have corrected the clocks. A failure is not retryable, since a retry would confirm
    * whatever time the hosts report later.
    *
-   * @param expectedTimeMicros the time that the caller states to be correct, or 0 for any. Only a
-   *     stated time overrides a proved pause, because the majority may have paused too
+   * <p>Only a stated time overrides a proved pause, because the majority may have paused too.
    */
-  public CompletableFuture<ClockStatus> confirmTime(long expectedTimeMicros) {
-    long requestMicros = getMonotonicMicros();
-    long expectedOffsetMicros = expectedTimeMicros - requestMicros;
+  public CompletableFuture<ClockStatus> confirmTime(ConfirmClockRequest request) {
+    long expectedTimeMicros = request.getExpectedTimeMicros();
+    long expectedOffsetMicros = expectedTimeMicros - getMonotonicMicros();
     return term.bind(Futures.sleep(term.getLoop(), ClockVoters.MAX_SAMPLE_AGE))
         .thenCompose(
             _ -> {
@@ -370,13 +372,7 @@ public final class ClusterClock {
                   "the time is not confirmed, because " + describeMissingMajority());
               if (expectedTimeMicros != 0) {
                 ClusterTimes.checkStatedTimeError(offsetMicros - expectedOffsetMicros);
-                // A stated time that is ahead of cluster time refutes no pause.
-                if (expectedOffsetMicros - offsetMicros <= MAX_SYNCHRONIZED_LAG_MICROS) {
-                  voters.dismissLeadsBefore(requestMicros);
-                  statedTimeRequestMicros = requestMicros;
-                  leadDismissalEndMicros = getMonotonicMicros() + LEAD_DISMISSAL_MICROS;
-                  updateReportedLag();
-                }
+                dismissRefutedLeads(request);
               }
               StoreException.checkArgument(
                   hasMajority(), "the time is not confirmed, because " + describeMissingMajority());
@@ -385,6 +381,21 @@ public final class ClusterClock {
               return store.update(this::putClockRows);
             })
         .thenApply(_ -> getStatus());
+  }
+
+  /**
+   * A stated time refutes a lead only if it shows that cluster time is not behind, and if it was
+   * read after the lead's detection. The client's machine may have paused with this one since.
+   */
+  private void dismissRefutedLeads(ConfirmClockRequest request) {
+    long maxCorrectOffsetMicros = offsetMicros + MAX_SYNCHRONIZED_LAG_MICROS;
+    if (request.getMasterTerm() == term.getNumber()
+        && request.getMaxClockOffsetMicros() <= maxCorrectOffsetMicros) {
+      refutedLeadsEndMicros = request.getStatedTimeMicros() - maxCorrectOffsetMicros;
+      voters.dismissLeadsBefore(refutedLeadsEndMicros);
+      leadDismissalEndMicros = getMonotonicMicros() + LEAD_DISMISSAL_MICROS;
+      updateReportedLag();
+    }
   }
 
   /**
@@ -402,7 +413,7 @@ public final class ClusterClock {
       long lastResponseMicros) {
     ClusterTimes times = computeTimes();
     boolean dismissesLeads = getMonotonicMicros() < leadDismissalEndMicros;
-    long startMicros = dismissesLeads ? statedTimeRequestMicros : voteStartMicros;
+    long startMicros = dismissesLeads ? refutedLeadsEndMicros : voteStartMicros;
     heartbeat
         .setClockSequence(++lastSequence)
         .setIsClusterTimeLowerBound(!hasSynchronized())

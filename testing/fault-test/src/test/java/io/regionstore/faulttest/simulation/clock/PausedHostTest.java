@@ -513,13 +513,46 @@ class PausedHostTest extends ClockScenario {
     assertThat(script.await(script.admin.getClockStatus()).hasMajority()).isFalse();
   }
 
-  /** The master takes the stated time as that of the request's arrival. */
   @Test
-  @Tag("expected-failure")
-  void statedTimeDismissesPauseBetweenSendingAndArrival() {
-    ClockInfo status = script.await(confirmTimeAcrossPause(AdminMethods.CONFIRM_CLOCK));
+  void statedTimeDismissesNoPauseBetweenSendingAndArrival() {
+    assertDismissesNoPause(confirmTimeAcrossPause(AdminMethods.CONFIRM_CLOCK));
+  }
 
-    assertThat(status.hasMajority()).isTrue();
+  @Test
+  void statedTimeDismissesNoPauseThatEqualsDelayOfRequest() {
+    Duration pause = Duration.ofSeconds(3);
+    pauseAllButOneFileServer(pause);
+    script.simulation.runFor(Duration.ofSeconds(3));
+    script
+        .simulation
+        .getNetwork()
+        .delayMessages(NetworkRule.matchRequests(AdminMethods.CONFIRM_CLOCK), pause);
+
+    assertDismissesNoPause(script.admin.confirmClock(getWallClockTime().plus(pause)));
+  }
+
+  /** The client resends a delayed request, so it reports the refusal as an unknown outcome. */
+  private void assertDismissesNoPause(CompletableFuture<ClockInfo> confirmation) {
+    assertThat(script.simulation.awaitFailure(confirmation, Duration.ofMinutes(1)))
+        .hasMessageContaining("has measured a pause");
+    script.simulation.runFor(Duration.ofSeconds(5));
+    assertThat(script.await(script.admin.getClockStatus()).hasMajority()).isFalse();
+  }
+
+  /** No clock of the client counts the pause. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void statedTimeDismissesNoLaterPauseThatIncludesClient(boolean isElapsedTimeKnown) {
+    Instant statedTime = getWallClockTime();
+    pauseAllButOneFileServer(PAUSE);
+    script.simulation.runFor(Duration.ofSeconds(1));
+    var process = script.cluster.startClientProcess("paused-client");
+    process.setClockOffset(PAUSE.negated());
+    var admin = script.cluster.createClient(process).getAsyncAdmin();
+
+    script.assertRejected(
+        admin.confirmClock(statedTime, Duration.ofSeconds(isElapsedTimeKnown ? 3 : 0)),
+        "has measured a pause");
   }
 
   @Test
@@ -531,17 +564,16 @@ class PausedHostTest extends ClockScenario {
         script.admin.confirmClock(getWallClockTime().plus(pause)), "has measured a pause");
   }
 
-  /** The client cannot measure the time between the reading of the clock and its own start. */
   @Test
-  @Tag("expected-failure")
-  void statedTimeDismissesPauseThatIsShorterThanCommandStart() {
+  void statedTimeDismissesNoPauseThatIsShorterThanCommandStart() {
     Duration pause = Duration.ofSeconds(3);
     pauseAllButOneFileServer(pause);
+    script.simulation.runFor(Duration.ofSeconds(3));
     Instant statedTime = getWallClockTime().plus(pause);
     script.simulation.runFor(Duration.ofSeconds(4));
     assertThat(script.await(script.admin.getClockStatus()).hasMajority()).isFalse();
 
-    assertThat(script.await(script.admin.confirmClock(statedTime)).hasMajority()).isTrue();
+    script.assertRejected(script.admin.confirmClock(statedTime), "has measured a pause");
   }
 
   /** States the true time. The request of {@code delayedMethod} arrives after a pause of 10 s. */
