@@ -41,4 +41,4 @@ The same holds within about 2 s of the pause's detection.
 A time that is read after the pause, from a clock that has paused too, is a wrong statement. It dismisses the pause if the command also runs on such a machine, as the guide warns.
 So does a true time that is as old as the pause is long, at most 5 s, if the command runs on a machine that has paused. No clock in reach then shows the pause.
 
-**Tests.** In `PausedHostTest`: `statedTimeThatWaitsForPausedMasterDismissesNoPause` and those that start with `statedTimeDismissesNo`. Mutants: `clock-dismissed-later-pause`, `clock-stale-stated-time`.
+**Tests.** In `PausedHostTest`: `statedTimeThatWaitsForPausedMasterDismissesNoPause` and those that start with `statedTimeDismissesNo`, and the expected failure `staleStatedTimeFromPausedMachineDismissesShortPause`. Mutants: `clock-dismissed-later-pause`, `clock-stale-stated-time`.

@@ -39,9 +39,20 @@ If all clocks of one host jump ahead together, including its raw monotonic clock
 A lag that the master reports ends the wait of other writes only after 2 s, because a majority may still follow its first witness.
 A region server of 0.4.0 no longer shows the master a pause, because its clocks report no slew.
 
+## The proof across terms
+
+At first, the proof was only in the memory of the master's term and of the region servers, and a new term's majority dismissed it. So a restart or failover lost it.
+
+The metadata already has a boot clock reading per process, paired with the stored time. These readings now omit the leads that cluster time omits, so no format changes.
+A synchronized term compares each process's first reading with the stored one. Running time beyond both the change of cluster time and the median host's running time is a proved lead. That also covers a pause while no master ran.
+
+On real processes, two of three hosts paused for 10 s and the master restarted. Before, 54 of 54 puts under the age limit were backdated, and afterwards none was accepted. Nor was any across a restart of both masters in turn, until the correction (one run each).
+
+A restart of the master no longer ends a false pause. A stored reading of a process that was down during a pause of the master's machine can also be up to a minute old, and then shows a pause that cluster time has followed. The usual votes or a stated time dismiss that.
+
 ## What remains
 
-The proof is only in the memory of the master's term and of the region servers, and a new term's majority dismisses it. So a restart or failover of the master loses it while most clocks are still behind.
-Keeping it on the region servers would miss those that start later, and storing it needs a new field in the metadata. Neither was tried.
+A new term needs a reading of a host that measured the pause. The proof is lost if those hosts have rebooted, or are not among the 32 stored readings. While they do not respond, only the region servers that have read them keep it, and the term stores no reading of them for the next one.
+Storing the lead itself needs a new field in the metadata. That was not tried.
 
-**Tests.** In `PausedHostTest`: `slowClockHidesNoPauseOfMaster`, `correctionOfFastClocksHidesNoPause`, `oneRunningFileServerProvesPauseOfAllOtherHosts`, `regionServerProvesPauseOfAllOtherHosts`, `jumpOfAllClocksOfOneHostStopsNoRequestAfterCorrectionOfItsWallClock`, and the expected failure `putExpiresEarlyIfMasterRestartsAfterPauseOfMostHosts`. Also `ClockReplicaTest`.
+**Tests.** In `PausedHostTest`: `slowClockHidesNoPauseOfMaster`, `correctionOfFastClocksHidesNoPause`, `oneRunningFileServerProvesPauseOfAllOtherHosts`, `regionServerProvesPauseOfAllOtherHosts`, `jumpOfAllClocksOfOneHostStopsNoRequestAfterCorrectionOfItsWallClock`, `restartsOfMasterKeepProofOfPause`, `failoverKeepsProofOfPause`, `newMasterMeasuresPauseThatNoMasterHasSeen`, `restartOfMasterRestoresNoDismissedPause`, `correctionOfFastClocksDuringDowntimeProvesNoPause`, and the expected failure `putExpiresEarlyIfWitnessOfPauseRebootsBeforeMasterRestarts`. Also `ClockReplicaTest`. Mutants: `clock-stored-pause`, `clock-restored-correction`.

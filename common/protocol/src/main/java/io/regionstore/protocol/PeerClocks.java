@@ -102,6 +102,19 @@ public final class PeerClocks {
         .count();
   }
 
+  /**
+   * Records a pause of {@code leadMicros} that the peer has proved by a reading which another
+   * process took. It requires a cluster offset.
+   */
+  public void restoreProvedLead(String peerName, Reading lastReading, long leadMicros) {
+    Peer peer = peersByName.computeIfAbsent(peerName, name -> new Peer(lastReading));
+    peer.provedBound.setOffset(
+        Math.max(peer.provedBound.offsetMicros, clusterOffsetMicros + leadMicros),
+        peer.lastReading);
+    peer.detectionMicros = peer.lastReading.receiveMicros();
+    leadingNames.add(peerName);
+  }
+
   /** Treats {@code lead} as an error of that peer's clocks. */
   public void dismissLead(Lead lead) {
     Peer peer = getPeer(lead.peerName());

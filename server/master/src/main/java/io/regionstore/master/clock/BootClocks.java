@@ -6,11 +6,13 @@ import io.regionstore.protocol.ClusterTimes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -58,6 +60,7 @@ final class BootClocks {
   private final Map<Long, Sample> samplesByClockId = new TreeMap<>();
   private final Map<String, Long> bootIdsByProcessName = new HashMap<>();
   private final Map<String, Long> rebootNanosByHost = new HashMap<>();
+  private final Set<Long> consumedClockIds = new HashSet<>();
   private boolean hasUnstoredClock;
 
   private static boolean isMajority(long hostCount, int knownHostCount) {
@@ -108,8 +111,11 @@ final class BootClocks {
   /**
    * Returns the readings to store, for the monotonic time {@code nowNanos}. Each host has one
    * first.
+   *
+   * @param leadsByProcessName the proved pauses that cluster time omits. The readings omit them
+   *     too, so that {@link #consumeLeads} measures them in the next term
    */
-  List<BootClockSample> sampleClocks(long nowNanos) {
+  List<BootClockSample> sampleClocks(long nowNanos, Map<String, Long> leadsByProcessName) {
     samplesByClockId
         .values()
         .removeIf(sample -> nowNanos - sample.receiveNanos() > MAX_SAMPLE_AGE.toNanos());
@@ -119,17 +125,20 @@ final class BootClocks {
     return Stream.concat(clockIdsByHost.values().stream(), samplesByClockId.keySet().stream())
         .distinct()
         .limit(MAX_STORED_COUNT)
-        .map(clockId -> createStoredSample(clockId, nowNanos))
+        .map(clockId -> createStoredSample(clockId, nowNanos, leadsByProcessName))
         .toList();
   }
 
-  private BootClockSample createStoredSample(long clockId, long nowNanos) {
+  private BootClockSample createStoredSample(
+      long clockId, long nowNanos, Map<String, Long> leadsByProcessName) {
     Sample sample = Objects.requireNonNull(samplesByClockId.get(clockId));
+    long timeMicros =
+        nowNanos / 1_000 - leadsByProcessName.getOrDefault(sample.reading().getProcessName(), 0L);
     BootClockSample.Builder stored =
         BootClockSample.newBuilder()
             .setClockId(clockId)
-            .setMinTimeMicros(nowNanos / 1_000 + sample.bounds().minOffsetMicros())
-            .setMaxTimeMicros(nowNanos / 1_000 + sample.bounds().maxOffsetMicros())
+            .setMinTimeMicros(timeMicros + sample.bounds().minOffsetMicros())
+            .setMaxTimeMicros(timeMicros + sample.bounds().maxOffsetMicros())
             .setSlewMicros(sample.reading().getSlewMicros());
     if (sample.reading().hasSuspendMicros()) {
       stored.setSuspendMicros(sample.reading().getSuspendMicros());
@@ -154,6 +163,42 @@ final class BootClocks {
                     .setMaxTimeMicros(sample.getMaxTimeMicros() + elapsedMicros)
                     .build())
         .toList();
+  }
+
+  /**
+   * Returns how much longer than cluster time and the median host each process has run since {@code
+   * storedSamples}. A clock counts only in the first call after its first reading.
+   *
+   * @param changeMicros the change of cluster time from those samples to {@code endMicros}. The
+   *     median bounds it, because a correction of fast clocks is no pause
+   */
+  Map<String, Long> consumeLeads(
+      List<BootClockSample> storedSamples, long endMicros, long changeMicros) {
+    var leadsByProcessName = new TreeMap<String, Long>();
+    for (BootClockSample stored : storedSamples) {
+      Sample sample = samplesByClockId.get(stored.getClockId());
+      if (sample != null
+          && stored.hasSuspendMicros()
+          && sample.reading().getIsSlewKnown()
+          && consumedClockIds.add(stored.getClockId())) {
+        long runningMicros = measureRunningTime(List.of(stored), endMicros).minOffsetMicros();
+        long medianMicros = measureRunningTime(storedSamples, endMicros).maxOffsetMicros();
+        long leadMicros =
+            runningMicros
+                - ClockBounds.clampToDrift(runningMicros, runningMicros)
+                - Math.max(changeMicros, medianMicros);
+        if (ClusterTimes.filterForwardStep(leadMicros) > 0) {
+          leadsByProcessName.put(sample.reading().getProcessName(), leadMicros);
+        }
+      }
+    }
+    return leadsByProcessName;
+  }
+
+  private ClockBounds measureRunningTime(List<BootClockSample> storedSamples, long endMicros) {
+    return measureDowntime(storedSamples, endMicros)
+        .map(measurement -> ClockBounds.computeMedian(measurement.runningTimesByHost()))
+        .orElse(new ClockBounds(0, 0));
   }
 
   /**

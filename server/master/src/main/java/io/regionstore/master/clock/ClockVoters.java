@@ -5,6 +5,7 @@ import io.regionstore.coordination.WallClockReading;
 import io.regionstore.coordination.WallClockService;
 import io.regionstore.fileservice.FileServerSummary;
 import io.regionstore.fileservice.client.FileServiceClient;
+import io.regionstore.master.store.BootClockSample;
 import io.regionstore.master.store.ClockVoter;
 import io.regionstore.master.store.MetadataRows;
 import io.regionstore.master.store.MetadataState;
@@ -32,6 +33,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +70,7 @@ public final class ClockVoters {
 
   private final PeerClocks peerClocks = new PeerClocks();
   private final Map<String, Sample> samplesByName = new HashMap<>();
+  private final Map<String, PeerClocks.Reading> peerReadingsByName = new HashMap<>();
   private final Map<String, Long> pollNanosByName = new HashMap<>();
 
   /** The processes whose last poll has succeeded. */
@@ -191,6 +194,29 @@ public final class ClockVoters {
         peerClocks.dismissLead(lead);
       }
     }
+  }
+
+  /** Restores the pauses that hosts prove by their running time since {@code storedSamples}. */
+  void restoreLeads(List<BootClockSample> storedSamples, long storedTimeMicros, long offsetMicros) {
+    long nowMicros = term.getNowNanos() / 1_000;
+    bootClocks
+        .consumeLeads(storedSamples, nowMicros, nowMicros + offsetMicros - storedTimeMicros)
+        .forEach(
+            (name, leadMicros) -> {
+              PeerClocks.Reading reading = peerReadingsByName.get(name);
+              if (reading != null) {
+                peerClocks.setClusterOffset(offsetMicros, nowMicros);
+                peerClocks.restoreProvedLead(name, reading, leadMicros);
+              }
+            });
+  }
+
+  /** Returns the boot clock readings to store, for the monotonic time {@code nowNanos}. */
+  List<BootClockSample> sampleBootClocks(long nowNanos) {
+    return bootClocks.sampleClocks(
+        nowNanos,
+        peerClocks.listLeads().stream()
+            .collect(Collectors.toMap(PeerClocks.Lead::peerName, PeerClocks.Lead::provedMicros)));
   }
 
   /** Dismisses every lead, proved or not, that precedes the monotonic time {@code endMicros}. */
@@ -370,6 +396,7 @@ public final class ClockVoters {
   public CompletableFuture<Boolean> removeVoter(String processName) {
     addedRegionServers = List.of();
     samplesByName.remove(processName);
+    peerReadingsByName.remove(processName);
     pollNanosByName.remove(processName);
     namesWithBootClock.remove(processName);
     peerClocks.removePeer(processName);
@@ -474,13 +501,14 @@ public final class ClockVoters {
               reading.getSuspendMicros(),
               reading.getSlewMicros(),
               reading.getIsSlewKnown());
-      peerClocks.recordReading(
-          voter.getName(),
+      var peerReading =
           new PeerClocks.Reading(
               reading.getWallClockMicros(),
               bootClock,
               sendNanos / 1_000,
-              term.getNowNanos() / 1_000));
+              term.getNowNanos() / 1_000);
+      peerReadingsByName.put(voter.getName(), peerReading);
+      peerClocks.recordReading(voter.getName(), peerReading);
       bootClockPauses.recordReading(
           voter.getName(),
           reading.getBootId(),

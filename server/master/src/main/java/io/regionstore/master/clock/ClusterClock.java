@@ -518,6 +518,12 @@ public final class ClusterClock {
     boolean hasStepped = ClusterTimes.isStep(offsetMicros - recordedOffsetMicros);
     maxLagMicros = median.computeMaxLagMicros(offsetMicros);
     uncertaintyMicros = Math.min(uncertaintyMicros, maxLagMicros);
+    if (maxLagMicros <= MAX_SYNCHRONIZED_LAG_MICROS) {
+      voters.restoreLeads(
+          initialState.getBootClocksList(),
+          startMonotonicMicros + initialOffsetMicros,
+          offsetMicros);
+    }
     updateReportedLag();
     long elapsedMicros = getMonotonicMicros() - lastVoteMicros;
     lastVoteMicros += elapsedMicros;
@@ -780,7 +786,7 @@ public final class ClusterClock {
    */
   private List<BootClockSample> listBootClockSamples(long nowNanos, long uptimeMicros) {
     if (hasSynchronized() && !isSuspendAwaitingVote()) {
-      return voters.getBootClocks().sampleClocks(nowNanos);
+      return voters.sampleBootClocks(nowNanos);
     }
     ClockState previous = hasSynchronized() ? store.getState().getClockState() : initialState;
     return BootClocks.advanceSamples(

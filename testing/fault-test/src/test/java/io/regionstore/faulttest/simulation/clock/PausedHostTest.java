@@ -4,6 +4,7 @@ import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.client.AsyncAdmin;
 import io.regionstore.client.ClockInfo;
 import io.regionstore.client.Retention;
 import io.regionstore.client.RowMutation;
@@ -371,14 +372,89 @@ class PausedHostTest extends ClockScenario {
     assertPutKeepsItsLifetime();
   }
 
-  /** The proof of a pause is not stored, and most clocks show the same wrong time. */
-  @Test
-  @Tag("expected-failure")
-  void putExpiresEarlyIfMasterRestartsAfterPauseOfMostHosts() {
+  @ParameterizedTest
+  @EnumSource(names = {"FILE_SERVER", "REGION_SERVER"})
+  void restartsOfMasterKeepProofOfPause(Role witnessRole) {
     setRetention(SHORT_AGE_LIMIT);
     Node master = stopStandby();
     script.put("other", "value");
-    pauseMachines(listLiveNodesExcept(script.cluster.getNodes(Role.FILE_SERVER).getFirst()));
+    pauseMachines(listLiveNodesExcept(script.cluster.getNodes(witnessRole).getFirst()));
+    script.simulation.runFor(Duration.ofSeconds(8));
+
+    restartMaster(master);
+    restartMaster(master);
+
+    assertPutKeepsItsLifetime();
+  }
+
+  @Test
+  void failoverKeepsProofOfPause() {
+    setRetention(SHORT_AGE_LIMIT);
+    script.put("other", "value");
+    pauseAllButOneFileServer(PAUSE);
+
+    killActiveMaster();
+
+    assertPutKeepsItsLifetime();
+  }
+
+  @Test
+  void newMasterMeasuresPauseThatNoMasterHasSeen() {
+    setRetention(SHORT_AGE_LIMIT);
+    Node master = stopStandby();
+    script.put("other", "value");
+    master.getProcess().kill();
+    pauseAllButOneFileServer(PAUSE);
+    master.getBootClock().addRunningTime(PAUSE.negated());
+    master.setClockOffset(PAUSE.negated());
+
+    restartMaster(master);
+
+    assertPutKeepsItsLifetime();
+  }
+
+  @Test
+  void restartOfMasterRestoresNoDismissedPause() {
+    setRetention(SHORT_AGE_LIMIT);
+    Node master = stopStandby();
+    Node witness = script.cluster.getNodes(Role.FILE_SERVER).getFirst();
+    witness.getBootClock().addRunningTime(PAUSE);
+    witness.setClockOffset(PAUSE);
+    script.simulation.runFor(Duration.ofSeconds(3));
+    restartMaster(master);
+    script.assertRejected(script.admin.confirmClock(), "has measured a pause");
+    script.await(script.admin.confirmClock(getWallClockTime()));
+
+    restartMaster(master);
+
+    assertRequestsAreServed();
+  }
+
+  @Test
+  void correctionOfFastClocksDuringDowntimeProvesNoPause() {
+    stepClocks(PAUSE);
+    confirmClock();
+    Node master = stopStandby();
+    List<Node> stoppedNodes = addHostsUntilServersAreHalf();
+    master.getProcess().kill();
+    stoppedNodes.forEach(node -> node.getProcess().kill());
+    setClockOffsets(Duration.ZERO);
+
+    restartMaster(master);
+
+    confirmClock();
+  }
+
+  /** Only the boot clock that has kept running repeats the proof. */
+  @Test
+  @Tag("expected-failure")
+  void putExpiresEarlyIfWitnessOfPauseRebootsBeforeMasterRestarts() {
+    setRetention(SHORT_AGE_LIMIT);
+    Node master = stopStandby();
+    pauseAllButOneFileServer(PAUSE);
+    Node witness = script.cluster.getNodes(Role.FILE_SERVER).getFirst();
+    witness.losePower();
+    witness.start();
     restartMaster(master);
 
     script.put("row", "value");
@@ -546,9 +622,7 @@ class PausedHostTest extends ClockScenario {
     Instant statedTime = getWallClockTime();
     pauseAllButOneFileServer(PAUSE);
     script.simulation.runFor(Duration.ofSeconds(1));
-    var process = script.cluster.startClientProcess("paused-client");
-    process.setClockOffset(PAUSE.negated());
-    var admin = script.cluster.createClient(process).getAsyncAdmin();
+    AsyncAdmin admin = createAdminWithSlowClock(PAUSE);
 
     script.assertRejected(
         admin.confirmClock(statedTime, Duration.ofSeconds(isElapsedTimeKnown ? 3 : 0)),
@@ -574,6 +648,28 @@ class PausedHostTest extends ClockScenario {
     assertThat(script.await(script.admin.getClockStatus()).hasMajority()).isFalse();
 
     script.assertRejected(script.admin.confirmClock(statedTime), "has measured a pause");
+  }
+
+  /** The stated time and the client's clock then both show cluster time. */
+  @Test
+  @Tag("expected-failure")
+  void staleStatedTimeFromPausedMachineDismissesShortPause() {
+    Duration pause = Duration.ofSeconds(3);
+    pauseAllButOneFileServer(pause);
+    script.simulation.runFor(Duration.ofSeconds(3));
+    Instant statedTime = getWallClockTime().plus(pause);
+    script.simulation.runFor(pause);
+    assertThat(script.await(script.admin.getClockStatus()).hasMajority()).isFalse();
+
+    ClockInfo status = script.await(createAdminWithSlowClock(pause).confirmClock(statedTime));
+
+    assertThat(status.hasMajority()).isTrue();
+  }
+
+  private AsyncAdmin createAdminWithSlowClock(Duration lag) {
+    var process = script.cluster.startClientProcess("paused-client");
+    process.setClockOffset(lag.negated());
+    return script.cluster.createClient(process).getAsyncAdmin();
   }
 
   /** States the true time. The request of {@code delayedMethod} arrives after a pause of 10 s. */
