@@ -12,11 +12,11 @@ The master adopts a relaxed limit early only if no change on the way to it can d
 **Rejected.** Holding the rule back until the copy ends would stop the copy, because the copied keys cannot apply writes of a retention version that the replica lacks.
 Rejecting reads above the copy key needs a check on every read path, and would make the surviving copy unreadable if the source fails meanwhile.
 
-**Cost.** One field in the cursor. A lagging replica applies its backlog before it copies. A region server of 0.4.0 that takes over such a copy can [apply the changes since the last checkpoint again](old-server-replays-changes-during-copy.md) to the uncopied rows, until the copy replaces them.
+**Cost.** One field in the cursor. A lagging replica applies its backlog before it copies. A region server of 0.4.0 that takes over such a copy [restarts it](old-server-replays-changes-during-copy.md).
 
 **Tests.** `LaggingReplicaTest#keepsRowWhoseRuleTightensBesideRepeatedCopy`, for both orders of the two changes, `#returnsNoUncopiedRowToEarlierStateAfterCrash` and `#copiesAgainFromSourceThatOmitsUncopiedKeys`. The mutants are `replica-follows-uncopied-keys` and `replica-relaxation-awaits-rules`.
 
 ## What remains
 
-A segment still skips to the newest change if its changes have expired, if they write to a family that the replica never had, or if the source runs 0.4.0. A rule that tightens then can hide an uncopied row's old cell until the copy arrives.
+A segment still skips to the newest change if its changes have expired, if they write to a family that the replica never had, or if a region server of 0.4.0 serves it or its source during the copy. A rule that tightens then can hide an uncopied row's old cell until the copy arrives.
 The change that replaced the cell is unavailable, so only the two rejected remedies apply. `LaggingReplicaTest#keepsRowWhoseRuleTightensInPartitionThatOutlastsChangeRetention` is the expected failure.

@@ -128,6 +128,28 @@ public final class Replicas {
         .build();
   }
 
+  /**
+   * Returns the stored form of {@code segment}. Release 0.4.0 cannot continue a copy that follows
+   * uncopied keys, because it recovers only the changes below the copy key. A copy generation that
+   * no schema has makes it commit a new cursor before it applies a page.
+   */
+  public static ReplicaSegment encodeCopyGeneration(ReplicaSegment segment) {
+    return segment.getCursor().getFollowsUncopiedKeys() && segment.getCursor().hasCopyKey()
+        ? complementCopyGeneration(segment)
+        : segment;
+  }
+
+  /** Reverses {@link #encodeCopyGeneration}, also if a split has since removed the copy key. */
+  public static ReplicaSegment decodeCopyGeneration(ReplicaSegment segment) {
+    return segment.getCursor().getFollowsUncopiedKeys() && segment.getCopyGeneration() < 0
+        ? complementCopyGeneration(segment)
+        : segment;
+  }
+
+  private static ReplicaSegment complementCopyGeneration(ReplicaSegment segment) {
+    return segment.toBuilder().setCopyGeneration(~segment.getCopyGeneration()).build();
+  }
+
   private static ReplicaSegment createEmptySegment(KeyRange range) {
     return ReplicaSegment.newBuilder().setCursor(createCopyCursor(range)).build();
   }

@@ -79,12 +79,13 @@ final class SegmentFollower {
     this.region = region;
     this.replica = region.access();
     this.reader = new SegmentReader(host, replicator, replica);
-    this.segment = segment;
+    this.segment = Replicas.decodeCopyGeneration(segment);
     this.needsCommit = needsCommit;
   }
 
+  /** Returns the segment as the region's record stores it. */
   ReplicaSegment getSegment() {
-    return segment;
+    return Replicas.encodeCopyGeneration(segment);
   }
 
   /** Returns the cause of a repeated failure, or nothing if a page has been applied since. */
@@ -432,7 +433,8 @@ final class SegmentFollower {
         .awaitCheckpoint()
         .thenCompose(
             _ -> {
-              needsCommit = !region.region().getRecord().getReplicaSegmentsList().contains(segment);
+              needsCommit =
+                  !region.region().getRecord().getReplicaSegmentsList().contains(getSegment());
               return awaitCommit();
             });
   }

@@ -5,20 +5,28 @@ import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.UnknownFieldSet;
 import io.regionstore.client.BackupOptions;
 import io.regionstore.client.Retention;
 import io.regionstore.client.RowMutation;
 import io.regionstore.client.TableChange;
+import io.regionstore.protocol.ChangeCursor;
 import io.regionstore.protocol.ChangeQuery;
 import io.regionstore.protocol.ChangeResult;
+import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.DataMethods;
+import io.regionstore.protocol.OpenRegionsRequest;
 import io.regionstore.protocol.ReadChangesRequest;
 import io.regionstore.protocol.ReadChangesResponse;
+import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.ReplicaSegment;
 import io.regionstore.protocol.ReplicationStatus;
 import io.regionstore.simulation.NetworkRule;
+import io.regionstore.simulation.SimulatedNetwork;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,6 +37,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LaggingReplicaTest extends ReplicationScenario {
   private static final TableChange RELAXATION =
       new TableChange.SetRetention("relaxed", Retention.KEEP_ALL);
+  private static final UnknownFieldSet HIDDEN_FLAG =
+      UnknownFieldSet.newBuilder()
+          .addField(/* number= */ 1000, UnknownFieldSet.Field.newBuilder().addVarint(1).build())
+          .build();
 
   /** The large rows keep the replica between the change of the rule and the drop. */
   @ParameterizedTest
@@ -110,12 +122,10 @@ class LaggingReplicaTest extends ReplicationScenario {
     assertEqualTables();
   }
 
-  /** The new owner applies the changes of the uncopied keys since the last checkpoint again. */
+  /** The new owner does not find the changes of the uncopied keys since the last checkpoint. */
   @Test
-  @Tag("expected-failure")
   void returnsNoUncopiedRowToEarlierStateOnServerOfPreviousRelease() {
     replicateOldCellBehindLargeRows(/* rowCount= */ 40, Duration.ofSeconds(15));
-    hideUncopiedKeysFlagFromReplica();
     alterSource(RELAXATION);
     simulation.runFor(Duration.ofSeconds(15));
     source.await(source.table.deleteRow("y"));
@@ -125,10 +135,29 @@ class LaggingReplicaTest extends ReplicationScenario {
     assertThat(pollPresence("y", /* isPresent= */ true)).isTrue();
     simulation.runFor(Duration.ofMillis(100));
 
+    List<ReplicaSegment> openedSegments = emulatePreviousReleaseOnNextOwner();
     target.crashOwner("y");
 
-    assertThat(pollPresence("y", /* isPresent= */ false)).isTrue();
+    assertThat(pollPresence("y", /* isPresent= */ false)).isFalse();
+    assertThat(openedSegments).anyMatch(segment -> segment.getCursor().getFollowsUncopiedKeys());
     simulation.runFor(Duration.ofSeconds(60));
+    assertEqualTables();
+  }
+
+  /** The new owners continue the copy, and keep applying changes to the uncopied rows. */
+  @Test
+  void keepsRowWhoseRuleTightensAfterSplitAndCrashDuringRepeatedCopy() {
+    replicateOldCellBehindLargeRows(/* rowCount= */ 40, Duration.ofMinutes(5));
+    alterSource(RELAXATION);
+    simulation.runFor(Duration.ofSeconds(15));
+    target.splitAt("key-101");
+    target.crashOwner("z");
+    refreshRowAndTightenRule();
+    awaitBothRules();
+    assertThat(getStatus(targetEndpoint).getState()).isEqualTo(ReplicationStatus.State.COPYING);
+
+    assertRowStaysReadable(Duration.ofSeconds(45));
+    assertThat(getStatus(targetEndpoint).getState()).isEqualTo(ReplicationStatus.State.FOLLOWING);
     assertEqualTables();
   }
 
@@ -210,30 +239,52 @@ class LaggingReplicaTest extends ReplicationScenario {
     limitLinkBandwidth(/* bytesPerSecond= */ 1 << 20);
   }
 
-  /** Release 0.4.0 sends {@code follows_uncopied_keys} as an unknown field, and never reads it. */
-  private void hideUncopiedKeysFlagFromReplica() {
-    simulation
-        .getNetwork()
-        .rewriteRequests(
-            DataMethods.READ_CHANGES,
-            request -> {
-              ReadChangesRequest.Builder rewritten = request.toBuilder();
-              for (ChangeQuery.Builder query : rewritten.getQueriesBuilderList()) {
-                query.getCursorBuilder().setFollowsUncopiedKeys(query.getCursor().hasCopyKey());
-              }
-              return rewritten.build();
-            });
-    simulation
-        .getNetwork()
-        .rewriteReplies(
-            DataMethods.READ_CHANGES,
-            response -> {
-              ReadChangesResponse.Builder rewritten = response.toBuilder();
-              for (ChangeResult.Builder result : rewritten.getResultsBuilderList()) {
-                result.getCursorBuilder().clearFollowsUncopiedKeys();
-              }
-              return rewritten.build();
-            });
+  /**
+   * Release 0.4.0 keeps and sends {@code follows_uncopied_keys} as an unknown field. Returns a list
+   * that receives the stored segments of each region that is opened.
+   */
+  private List<ReplicaSegment> emulatePreviousReleaseOnNextOwner() {
+    var openedSegments = new ArrayList<ReplicaSegment>();
+    SimulatedNetwork network = simulation.getNetwork();
+    network.rewriteRequests(
+        ClusterMethods.OPEN_REGIONS,
+        request -> {
+          OpenRegionsRequest.Builder rewritten = request.toBuilder();
+          for (RegionRecord.Builder record : rewritten.getRecordsBuilderList()) {
+            openedSegments.addAll(record.getReplicaSegmentsList());
+            record
+                .getReplicaSegmentsBuilderList()
+                .forEach(segment -> hideUncopiedKeysFlag(segment.getCursorBuilder()));
+          }
+          return rewritten.build();
+        });
+    network.rewriteRequests(
+        DataMethods.READ_CHANGES,
+        request -> {
+          ReadChangesRequest.Builder rewritten = request.toBuilder();
+          for (ChangeQuery.Builder query : rewritten.getQueriesBuilderList()) {
+            if (query.getCursor().getUnknownFields().equals(HIDDEN_FLAG)) {
+              query.getCursorBuilder().setFollowsUncopiedKeys(true);
+            }
+          }
+          return rewritten.build();
+        });
+    network.rewriteReplies(
+        DataMethods.READ_CHANGES,
+        response -> {
+          ReadChangesResponse.Builder rewritten = response.toBuilder();
+          rewritten
+              .getResultsBuilderList()
+              .forEach(result -> hideUncopiedKeysFlag(result.getCursorBuilder()));
+          return rewritten.build();
+        });
+    return openedSegments;
+  }
+
+  private static void hideUncopiedKeysFlag(ChangeCursor.Builder cursor) {
+    if (cursor.getFollowsUncopiedKeys()) {
+      cursor.clearFollowsUncopiedKeys().setUnknownFields(HIDDEN_FLAG);
+    }
   }
 
   /** Returns whether a read of the replica finds {@code key} in that state within 15 seconds. */
