@@ -78,7 +78,8 @@ public final class LoadFile {
 
   /**
    * Returns a copy that a region rejects if a load with the same name and other rows has covered
-   * one of its keys. 0 is for a load without a name, and {@link #toByteArray} omits the checksum.
+   * one of its row keys, or any key of a file from {@link #createEmpty}. 0 is for a load without a
+   * name, and {@link #toByteArray} omits the checksum.
    */
   @InternalApi
   public LoadFile withRowChecksum(long rowChecksum) {

@@ -108,6 +108,25 @@ public final class LoadFileContent {
     return List.copyOf(families);
   }
 
+  /** Returns whether the file has no family, and so only queries a region's loaded ranges. */
+  public boolean isProbe() {
+    return families.isEmpty();
+  }
+
+  /** Returns whether a row lies in one of {@code ranges}, whose start keys must ascend. */
+  public boolean hasRowIn(List<KeyRange> ranges) {
+    ByteReader rows = openRows();
+    int offset = rowsOffset;
+    for (KeyRange part : ranges) {
+      offset = findRow(offset, part.start().toByteArray());
+      rows.reset(bytes, offset, bytes.length - Long.BYTES - offset);
+      if (rows.hasRemaining() && part.contains(readField(rows))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns a reader of the encoded rows. */
   public ByteReader openRows() {
     var reader = new ByteReader();

@@ -55,17 +55,23 @@ public final class LoadedRanges {
         .min(START_ORDER);
   }
 
-  /** Returns whether the name of {@code requested} has covered one of its keys with other rows. */
-  public static boolean hasOtherRows(RegionRecord record, LoadedRange requested) {
+  /**
+   * Returns the parts of {@code requested} that its name has covered with other rows, in the order
+   * of their start keys.
+   */
+  public static List<KeyRange> listRangesWithOtherRows(RegionRecord record, LoadedRange requested) {
     return record.getLoadedRangesList().stream()
         .filter(loaded -> !loaded.hasDiscardedLoads())
         .filter(loaded -> KeyRange.of(loaded).overlaps(KeyRange.of(requested)))
-        .anyMatch(
+        .filter(
             loaded ->
                 hasNameOf(requested, loaded.getLoadId())
                     && (loaded.getLoadId() != requested.getLoadId()
                         || (loaded.getRowChecksum() != 0
-                            && loaded.getRowChecksum() != requested.getRowChecksum())));
+                            && loaded.getRowChecksum() != requested.getRowChecksum())))
+        .sorted(START_ORDER)
+        .map(loaded -> KeyRange.of(loaded).intersect(KeyRange.of(requested)))
+        .toList();
   }
 
   /** Only a load with a row checksum has a name. */

@@ -233,18 +233,35 @@ class TransferCommandsTest {
   }
 
   /** The region of "h" gets no row of the first load, so it has no range with that id. */
-  @Test
-  @Tag("expected-failure")
-  void bulkImportRejectsReusedIdInRegionWithoutItsRows() throws IOException {
-    cluster.execute("table create sparse --family f --split-key g --split-key p").expectSuccess();
-    String command = "import sparse %s --key-columns van --bulk --load-id nightly";
-    String rows = "van,q\nb,1\nx,1\n";
-    cluster.execute(command.formatted(writeFile(rows))).expectSuccess();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void bulkImportRepeatsLoadAfterReuseOfIdInRegionWithoutItsRows(boolean isMerged)
+      throws IOException {
+    String name = "sparse-" + isMerged;
+    cluster
+        .execute("table create " + name + " --family f --split-key g --split-key p")
+        .expectSuccess();
+    String command = "import " + name + " %s --key-columns van --bulk --load-id nightly";
+    List<String> inputs = List.of("van,q\nb,1\nx,1\n", "van,q\nh,2\n");
+    for (String rows : inputs) {
+      cluster.execute(command.formatted(writeFile(rows))).expectSuccess();
+    }
+    cluster.execute("delete " + name + " h").expectSuccess();
+    cluster.execute("delete " + name + " x").expectSuccess();
+    if (isMerged) {
+      List<String> ids = cluster.queryField("region list " + name, "id");
+      cluster.execute("region merge " + ids.get(0) + " " + ids.get(1)).expectSuccess();
+    }
 
-    cluster.execute(command.formatted(writeFile("van,q\nh,2\n"))).expectSuccess();
+    for (String rows : inputs) {
+      cluster.execute(command.formatted(writeFile(rows))).expectSuccess();
+    }
 
-    assertThat(cluster.execute(command.formatted(writeFile(rows))).errors())
-        .contains("had other rows");
+    // The second input has no row inside a loaded range, but encloses one.
+    for (String otherRows : List.of("van,q\nh,3\n", "van,q\ng,3\ni,3\n")) {
+      cluster.execute(command.formatted(writeFile(otherRows))).expectError(1, "had other rows");
+    }
+    assertThat(cluster.queryField("scan " + name, "key")).containsExactly("b");
   }
 
   @Test

@@ -76,8 +76,11 @@ final class LoadIdSelector {
             NamedLoadIds.composeId(hashIdentity(loadId), input.rowChecksum),
             creationTimeMicros,
             input.rowChecksum);
-    // Every release loads the lowest key first.
-    if (input.range.start().isEmpty() || probeRange(namedId, input.range).isApplied()) {
+    // Every release loads the lowest key first. Above it, the name may have covered other rows.
+    ByteString lowestKey = input.range.start();
+    var lowestKeyRange =
+        new KeyRange(lowestKey, lowestKey.concat(ByteString.copyFrom(new byte[1])));
+    if (lowestKey.isEmpty() || probeRange(namedId, lowestKeyRange).isApplied()) {
       return namedId;
     }
     var legacyId =

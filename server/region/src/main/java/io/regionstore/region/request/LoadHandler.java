@@ -249,8 +249,15 @@ public final class LoadHandler {
     }
   }
 
+  /**
+   * A probe stands for every key of its range. Any other file stands only for its rows: a region
+   * without one records no range, so it may have accepted other rows under the same name.
+   */
   private static void checkLoadName(Attempt attempt) {
-    if (LoadedRanges.hasOtherRows(attempt.region.getRecord(), attempt.createLoadedRange())) {
+    List<KeyRange> ranges =
+        LoadedRanges.listRangesWithOtherRows(
+            attempt.region.getRecord(), attempt.createLoadedRange());
+    if (attempt.file.isProbe() ? !ranges.isEmpty() : attempt.file.hasRowIn(ranges)) {
       throw new StoreException(
           ErrorCode.INVALID_ARGUMENT,
           "an earlier import with this --load-id had other rows in the same key range, as after a change of the input, of the options or of which records are bad."

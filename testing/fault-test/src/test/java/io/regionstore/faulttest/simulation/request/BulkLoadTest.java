@@ -155,6 +155,20 @@ class BulkLoadTest {
     assertThat(script.readVersions("b")).containsExactly("loaded");
   }
 
+  @Test
+  void rejectsNamedFileOnlyIfItHasRowInRangeOfOtherRows() {
+    load(createNamedFile(/* rowChecksum= */ 1, "f"));
+    load(createNamedFile(/* rowChecksum= */ 2, "c"));
+
+    for (String coveredKey : List.of("c", "f")) {
+      assertThatThrownBy(() -> load(createNamedFile(/* rowChecksum= */ 3, "b", coveredKey, "g")))
+          .hasMessageContaining("had other rows");
+    }
+    load(createNamedFile(/* rowChecksum= */ 3, "b", "d", "g"));
+
+    assertThat(script.scanKeys(Scan.ALL)).containsExactly("b", "c", "d", "f", "g");
+  }
+
   private LoadFile createNamedFile(long rowChecksum, String... keys) {
     long previousLoadId = lastLoadId;
     lastLoadId = NamedLoadIds.composeId(/* nameHash= */ -1, rowChecksum) - 1;
