@@ -42,10 +42,12 @@ final class AlteredNumbers {
    */
   private final Map<Double, BigDecimal> decimalsByConvertedValue = new HashMap<>();
 
+  private final SinkRecord record;
   private final StoredPaths storedPaths;
   private final SchemaEnvelopes envelopes;
 
   AlteredNumbers(SinkRecord record, StoredPaths storedPaths, SchemaEnvelopes envelopes) {
+    this.record = record;
     this.envelopes = envelopes;
     this.storedPaths = storedPaths;
     ConsumedRecords.findConsumedRecord(record)
@@ -75,7 +77,7 @@ final class AlteredNumbers {
     }
     for (SchemaEnvelopes.Field field : envelopes.listFields(root, bytes)) {
       Object alteredValue = findAlteredValue(field.type(), field.node());
-      if (alteredValue != null && storedPaths.containsPath(field.path())) {
+      if (alteredValue != null && storedPaths.containsPath(record, root, field.path())) {
         literalsByConvertedValue.put(alteredValue, field.node().toString());
       }
     }
@@ -191,7 +193,8 @@ final class AlteredNumbers {
     }
     try (JsonParser parser = JSON.createParser(bytes)) {
       for (JsonToken token; (token = parser.nextToken()) != null; ) {
-        if (!token.isNumeric() || !storedPaths.containsPosition(root, parser.getParsingContext())) {
+        if (!token.isNumeric()
+            || !storedPaths.containsPosition(record, root, parser.getParsingContext())) {
           continue;
         }
         if (token == JsonToken.VALUE_NUMBER_INT

@@ -45,9 +45,7 @@ final class RecordMapper {
         columns.isEmpty()
             ? Stream.of(new RecordField(RecordField.VALUE))
             : columns.stream().map(ColumnMapping::field);
-    storedPaths =
-        StoredPaths.fromFields(
-            Stream.concat(keyFields.stream(), cellFields), config.hasTransformation());
+    storedPaths = StoredPaths.fromFields(Stream.concat(keyFields.stream(), cellFields), config);
     envelopes = new SchemaEnvelopes(config);
     excludedNames = new HashSet<>(config.getList(SinkConfig.KEY_FIELDS));
     excludedNames.add(config.getString(SinkConfig.TIMESTAMP_FIELD));

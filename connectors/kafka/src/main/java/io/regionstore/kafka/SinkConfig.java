@@ -134,14 +134,13 @@ final class SinkConfig extends AbstractConfig {
 
   /** Returns whether Connect may change a record after its conversion. A filter changes none. */
   boolean hasTransformation() {
-    Map<String, Object> properties = originals();
-    var aliases =
-        (List<?>)
-            ConfigDef.parseType("transforms", properties.get("transforms"), ConfigDef.Type.LIST);
-    return aliases != null
-        && aliases.stream()
-            .map(alias -> properties.get("transforms." + alias + ".type"))
-            .anyMatch(type -> !"org.apache.kafka.connect.transforms.Filter".equals(type));
+    return listTransformations().stream().anyMatch(transformation -> !transformation.isFilter());
+  }
+
+  List<TransformationConfig> listTransformations() {
+    return TransformationConfig.parseList(originals(), "transforms").stream()
+        .map(alias -> new TransformationConfig(originalsWithPrefix("transforms." + alias + ".")))
+        .toList();
   }
 
   /**

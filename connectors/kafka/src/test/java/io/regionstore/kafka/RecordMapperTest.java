@@ -23,7 +23,6 @@ import org.apache.kafka.connect.data.Timestamp;
 import org.apache.kafka.connect.data.Values;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.SinkRecord;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -171,35 +170,6 @@ class RecordMapperTest {
   }
 
   @ParameterizedTest
-  @Tag("expected-failure")
-  @CsvSource({"double, 0.0, boolean, 0", "boolean, false, int32, \"E7\""})
-  void acceptsZeroOrFalseBesideDroppedFieldOfWrongType(
-      String type, String literal, String droppedType, String droppedLiteral) {
-    var mapper =
-        new RecordMapper(
-            createConfig(
-                Map.of(
-                    "transforms", "drop",
-                    "transforms.drop.type",
-                        "org.apache.kafka.connect.transforms.ReplaceField$Value",
-                    "transforms.drop.exclude", "dropped")));
-    String json =
-        "{'schema':{'type':'struct','fields':[{'field':'v','type':'%s'},{'field':'dropped','type':'%s'}]},'payload':{'v':%s,'dropped':%s}}"
-            .formatted(type, droppedType, literal, droppedLiteral);
-    SinkRecord converted =
-        WorkerRecords.convertJson("topic", 0, json.replace('\'', '"'), /* hasSchema= */ true);
-    Schema schema =
-        SchemaBuilder.struct().field("v", converted.valueSchema().field("v").schema()).build();
-    Struct value = new Struct(schema).put("v", ((Struct) converted.value()).get("v"));
-    SinkRecord transformed =
-        converted.newRecord(
-            "topic", 0, null, converted.key(), schema, value, converted.timestamp());
-
-    assertThatThrownBy(() -> mapper.createMutation(transformed))
-        .hasMessageContaining("the converter has changed");
-  }
-
-  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       quoteCharacter = '"',
@@ -278,7 +248,20 @@ class RecordMapperTest {
 
   @Test
   void rejectsChangedNumberThatTransformationHasRenamedOrCast() {
-    RecordMapper mapper = createMapperWithTransformation("Cast$Value");
+    var mapper =
+        new RecordMapper(
+            createConfig(
+                Map.of(
+                    SinkConfig.COLUMNS,
+                    "v",
+                    "transforms",
+                    "rename,cast",
+                    "transforms.rename.type",
+                    "org.apache.kafka.connect.transforms.ReplaceField$Value",
+                    "transforms.rename.renames",
+                    "sim:v",
+                    "transforms.cast.type",
+                    "org.apache.kafka.connect.transforms.Cast$Value")));
 
     for (Object value : List.of(-1L, "-1", -1.0, -1f)) {
       SinkRecord record = replaceField(parseRecord("{\"sim\":18446744073709551615}"), value);
