@@ -11,7 +11,11 @@ The probes before a new load still stand for its whole key range, so a changed i
 
 **Rejected by reading.** A range in each region without rows would have refused the import of `h`. But it costs a commit in each such region, and sparse loads would displace the ranges that other loads need for their resumption.
 
-**Cost.** One pass over a file's keys for each check, only if its name has other rows in its range. The import of `h` still succeeds, as under 0.4.0.
-If a resumed load records a range around the other import's keys, that one can no longer be repeated. It is rejected, and changes nothing.
+**Cost.** One pass over a file's keys for each check, only if its name has other rows in its range.
 
 **Tests.** `TransferCommandsTest#bulkImportRepeatsLoadAfterReuseOfIdInRegionWithoutItsRows` and `BulkLoadTest#rejectsNamedFileOnlyIfItHasRowInRangeOfOtherRows`. The mutant is `load-name-probe`.
+
+## What remains
+
+The import of `h` still succeeds, as under 0.4.0. `TransferCommandsTest#bulkImportRejectsReusedIdInRegionWithoutItsRows` is the expected failure.
+If the first load was interrupted, its resumption can record a range around `h`, as after a merge. A repetition of the import of `h` is then rejected, and changes nothing.

@@ -233,6 +233,18 @@ class TransferCommandsTest {
   }
 
   /** The region of "h" gets no row of the first load, so it has no range with that id. */
+  @Test
+  @Tag("expected-failure")
+  void bulkImportRejectsReusedIdInRegionWithoutItsRows() throws IOException {
+    cluster.execute("table create sparse --family f --split-key g --split-key p").expectSuccess();
+    String command = "import sparse %s --key-columns van --bulk --load-id nightly";
+    cluster.execute(command.formatted(writeFile("van,q\nb,1\nx,1\n"))).expectSuccess();
+
+    cluster.execute(command.formatted(writeFile("van,q\nh,2\n"))).expectSuccess();
+
+    assertThat(cluster.queryField("scan sparse", "key")).containsExactly("b", "h", "x");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void bulkImportRepeatsLoadAfterReuseOfIdInRegionWithoutItsRows(boolean isMerged)
