@@ -42,6 +42,7 @@ final class AlteredNumbers {
    */
   private final Map<Double, BigDecimal> decimalsByConvertedValue = new HashMap<>();
 
+  private final DiscardedValues discardedValues = new DiscardedValues();
   private final SinkRecord record;
   private final StoredPaths storedPaths;
   private final SchemaEnvelopes envelopes;
@@ -76,7 +77,11 @@ final class AlteredNumbers {
       return;
     }
     for (SchemaEnvelopes.Field field : envelopes.listFields(root, bytes)) {
-      Object alteredValue = findAlteredValue(field.type(), field.node());
+      if (DiscardedValues.isDiscarded(field)
+          && storedPaths.containsPath(record, root, field.path())) {
+        discardedValues.addField(field);
+      }
+      Object alteredValue = findAlteredValue(field.getType(), field.node());
       if (alteredValue != null && storedPaths.containsPath(record, root, field.path())) {
         literalsByConvertedValue.put(alteredValue, field.node().toString());
       }
@@ -148,11 +153,12 @@ final class AlteredNumbers {
     }
   }
 
-  /** Throws {@link DataException} if {@code value} is or contains an altered number. */
+  /** Throws {@link DataException} if {@code value} is or contains an altered value. */
   void checkValue(@Nullable Object value) {
-    if (literalsByConvertedValue.isEmpty()) {
+    if (literalsByConvertedValue.isEmpty() && discardedValues.isEmpty()) {
       return;
     }
+    discardedValues.checkValue(value);
     if ((value instanceof Number || value instanceof String || value instanceof Boolean)
         && literalsByConvertedValue.containsKey(value)) {
       throw new DataException(
@@ -160,7 +166,7 @@ final class AlteredNumbers {
               .formatted(literalsByConvertedValue.get(value), value));
     } else if (value instanceof Map<?, ?> map) {
       map.keySet().stream().filter(Number.class::isInstance).forEach(this::checkValue);
-      checkValue(map.values());
+      map.values().forEach(this::checkValue);
     } else if (value instanceof Collection<?> elements) {
       elements.forEach(this::checkValue);
     } else if (value instanceof Struct struct) {

@@ -112,10 +112,10 @@ final class RecordMapper {
       long timestampMicros,
       SchemaAndValue field,
       AlteredNumbers alteredNumbers) {
+    alteredNumbers.checkValue(field.value());
     if (field.value() == null) {
       return false;
     }
-    alteredNumbers.checkValue(field.value());
     mutation.setCell(
         family,
         qualifier.getBytes(UTF_8),

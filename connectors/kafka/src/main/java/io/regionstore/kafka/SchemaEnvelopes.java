@@ -21,12 +21,16 @@ final class SchemaEnvelopes {
       new ObjectMapper().reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
   /**
-   * A value of the payload whose schema is no container.
+   * A value of the payload whose schema is no container, or a declared array that is none.
    *
    * @param path see {@link StoredPaths#paths}
-   * @param type the name of the declared type, such as {@code int32}
    */
-  record Field(String path, String type, JsonNode node) {}
+  record Field(String path, JsonNode schema, JsonNode node) {
+    /** Returns the name of the declared type, such as {@code int32}. */
+    String getType() {
+      return schema.path("type").asText();
+    }
+  }
 
   private final Map<String, JsonNode> configuredSchemasByRoot;
 
@@ -68,16 +72,20 @@ final class SchemaEnvelopes {
     if (node.isNull() || node.isMissingNode()) {
       return;
     }
-    String type = schema.path("type").asText();
-    switch (type) {
+    switch (schema.path("type").asText()) {
       case "struct" -> {
         for (JsonNode fieldSchema : schema.path("fields")) {
           String name = fieldSchema.path("field").asText();
           addFields(path + "." + name, fieldSchema, node.path(name), fields);
         }
       }
-      case "array" ->
+      case "array" -> {
+        if (node.isArray()) {
           node.forEach(element -> addFields(path, schema.path("items"), element, fields));
+        } else {
+          fields.add(new Field(path, schema, node));
+        }
+      }
       case "map" -> {
         JsonNode valueSchema = schema.path("values");
         node.properties()
@@ -90,7 +98,7 @@ final class SchemaEnvelopes {
           addFields(path, valueSchema, node.get(index).path(1), fields);
         }
       }
-      default -> fields.add(new Field(path, type, node));
+      default -> fields.add(new Field(path, schema, node));
     }
   }
 }

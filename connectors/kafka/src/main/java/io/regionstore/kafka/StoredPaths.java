@@ -80,7 +80,8 @@ record StoredPaths(List<String> paths, List<String> movedPaths, boolean hasTrans
     }
     String names = path.substring(parentPath.length() + 1) + ".";
     for (int end = names.indexOf('.'); end >= 0; end = names.indexOf('.', end + 1)) {
-      if (RecordField.findChild(parent, names.substring(0, end)).value() != null) {
+      SchemaAndValue child = RecordField.findChild(parent, names.substring(0, end));
+      if (child.schema() != null || child.value() != null) {
         return true;
       }
     }

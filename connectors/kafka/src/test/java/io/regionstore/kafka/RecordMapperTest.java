@@ -119,6 +119,49 @@ class RecordMapperTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      'string','optional':true          | 12
+      'string','optional':true          | {'a':1}
+      'bytes','optional':true           | true
+      'array','items':{'type':'string'} | 'a'
+      'array','items':{'type':'string'} | {'a':'b'}
+      'array','items':{'type':'string','optional':true} | ['a',12]
+      'map','keys':{'type':'string'},'values':{'type':'string','optional':true} | {'a':12}
+      """)
+  void rejectsValueThatConverterHasDiscarded(String type, String literal) {
+    var mapper = new RecordMapper(createConfig(Map.of(SinkConfig.COLUMNS, "v,$key=key")));
+
+    assertThatThrownBy(() -> mapper.createMutation(parseRecordWithSchema(type, literal)))
+        .isInstanceOf(DataException.class)
+        .hasMessageContaining("the converter has discarded the value of $value.v");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      v | 'string','optional':true          | null
+      v | 'bytes'                           | 'eA=='
+      v | 'array','items':{'type':'string'} | []
+      v | 'bytes','name':'org.apache.kafka.connect.data.Decimal','parameters':{'scale':'1'} | 1.5
+      w | 'string','optional':true          | 12
+      """)
+  void acceptsAbsentFieldIfNoStoredValueIsDiscarded(String column, String type, String literal) {
+    var mapper =
+        new RecordMapper(createConfig(Map.of(SinkConfig.COLUMNS, column + ",absent,$key=key")));
+
+    assertThat(mapper.createMutation(parseRecordWithSchema(type, literal)).getKey())
+        .asString(UTF_8)
+        .isEqualTo("van-7");
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void rejectsValueThatConverterHasChangedToTypeOfSchemaContent(boolean isWorkerProperty) {
     String schema = "{\"type\":\"struct\",\"fields\":[{\"field\":\"v\",\"type\":\"int16\"}]}";

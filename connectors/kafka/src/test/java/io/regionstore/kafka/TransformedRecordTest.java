@@ -99,6 +99,26 @@ class TransformedRecordTest {
         mapRecord(record, "", "ReplaceField$Value exclude=bad"), mapRecord(record, "v", ""));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      string                 | ReplaceField$Value exclude=other
+      string                 | ReplaceField$Value renames=bad:w
+      string','default':'n/a | ReplaceField$Value exclude=other
+      bytes','default':'eA== | ReplaceField$Value exclude=other
+      """)
+  void rejectsDiscardedValueUnlessItIsDropped(String badType, String chain) throws Exception {
+    SinkRecord record = createRecord("int32", "1", badType, "12");
+
+    assertThatThrownBy(() -> mapRecord(record, "", chain))
+        .hasMessageContaining("the converter has discarded");
+    assertSameCells(
+        mapRecord(record, "v,bad", "ReplaceField$Value exclude=bad"), mapRecord(record, "v", ""));
+  }
+
   @Test
   @Tag("expected-failure")
   void acceptsZeroBesideUnstoredFieldOfWrongTypeAfterFlatten() {
