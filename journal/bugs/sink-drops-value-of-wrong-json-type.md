@@ -1,6 +1,6 @@
 # The Kafka sink drops a value whose JSON type differs from its schema's
 
-**Found by** an independent model tester's reading, and then reproduced on real processes.
+**Found by** an independent model tester's reading, and by another on real processes.
 
 **How it showed.** With a JSON schema, 12 or an object in an optional `string` got no cell, and neither did 12 in optional `bytes`. After `ReplaceField`, the schema's default was stored instead.
 In a declared `array`, `"x"` was stored as `[]`, and `{"k":"x"}` as `["x"]`. No error appeared.

@@ -1,6 +1,5 @@
 package io.regionstore.kafka;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -26,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * value to the declared type.
  */
 final class AlteredNumbers {
-  private static final JsonFactory JSON = new JsonFactory();
-
   /** A long and a double both hold every number of this length that has no exponent. */
   private static final int MAX_EXACT_LENGTH = 15;
 
@@ -197,7 +194,7 @@ final class AlteredNumbers {
     if (bytes == null) {
       return;
     }
-    try (JsonParser parser = JSON.createParser(bytes)) {
+    try (JsonParser parser = SchemaEnvelopes.JSON.createParser(bytes)) {
       for (JsonToken token; (token = parser.nextToken()) != null; ) {
         if (!token.isNumeric()
             || !storedPaths.containsPosition(record, root, parser.getParsingContext())) {

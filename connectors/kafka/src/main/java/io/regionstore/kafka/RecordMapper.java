@@ -32,6 +32,8 @@ final class RecordMapper {
   private final List<ColumnMapping> columns;
   private final StoredPaths storedPaths;
   private final SchemaEnvelopes envelopes;
+  private final UnreadBytesCheck keyCheck;
+  private final UnreadBytesCheck valueCheck;
 
   /** The fields that become no cell if {@link #columns} is empty. */
   private final Set<String> excludedNames;
@@ -47,6 +49,8 @@ final class RecordMapper {
             : columns.stream().map(ColumnMapping::field);
     storedPaths = StoredPaths.fromFields(Stream.concat(keyFields.stream(), cellFields), config);
     envelopes = new SchemaEnvelopes(config);
+    keyCheck = new UnreadBytesCheck(config, "key");
+    valueCheck = new UnreadBytesCheck(config, "value");
     excludedNames = new HashSet<>(config.getList(SinkConfig.KEY_FIELDS));
     excludedNames.add(config.getString(SinkConfig.TIMESTAMP_FIELD));
   }
@@ -65,6 +69,14 @@ final class RecordMapper {
       throw new DataException(
           "the record's value is null. To skip tombstones, use the transformation Filter with the predicate RecordIsTombstone");
     }
+    ConsumedRecords.findConsumedRecord(record)
+        .ifPresent(
+            consumed -> {
+              if (storedPaths.hasKeyPath()) {
+                keyCheck.checkPart(consumed.key(), record.key());
+              }
+              valueCheck.checkPart(consumed.value(), record.value());
+            });
     var alteredNumbers = new AlteredNumbers(record, storedPaths, envelopes);
     keyFields.forEach(field -> alteredNumbers.checkValue(field.findValue(record).value()));
     var mutation = RowMutation.create(createKey(record, alteredNumbers));

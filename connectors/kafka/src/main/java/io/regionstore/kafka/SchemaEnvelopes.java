@@ -2,6 +2,8 @@ package io.regionstore.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -17,8 +19,12 @@ import java.util.Map;
  * bare payload of a schema in its property {@code schema.content}.
  */
 final class SchemaEnvelopes {
+  /** Accepts the same syntax as {@code JsonConverter}. */
+  static final JsonFactory JSON =
+      JsonFactory.builder().enable(JsonReadFeature.ALLOW_LEADING_ZEROS_FOR_NUMBERS).build();
+
   private static final ObjectReader READER =
-      new ObjectMapper().reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+      new ObjectMapper(JSON).reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
   /**
    * A value of the payload whose schema is no container, or a declared array that is none.

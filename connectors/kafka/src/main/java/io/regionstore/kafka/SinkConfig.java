@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
@@ -149,12 +150,30 @@ final class SinkConfig extends AbstractConfig {
    * @param converterProperty {@code key.converter} or {@code value.converter}
    */
   String getSchemaContent(String converterProperty) {
-    AbstractConfig source =
-        workerConfig == null || originals().get(converterProperty) != null ? this : workerConfig;
-    Map<String, Object> properties = source.originalsWithPrefix(converterProperty + ".");
+    Map<String, Object> properties = getConverterProperties(converterProperty);
     return "false".equalsIgnoreCase(getText(properties, "schemas.enable", true))
         ? ""
         : getText(properties, "schema.content", "");
+  }
+
+  /** Returns whether {@code converterProperty} is the name or an alias of {@code JsonConverter}. */
+  boolean hasJsonConverter(String converterProperty) {
+    return Set.of("org.apache.kafka.connect.json.JsonConverter", "JsonConverter", "Json")
+        .contains(getText(selectSource(converterProperty).originals(), converterProperty, ""));
+  }
+
+  /** Returns the name of the charset in which {@code StringConverter} decodes a record. */
+  String getEncoding(String converterProperty) {
+    return getText(getConverterProperties(converterProperty), "converter.encoding", "UTF-8");
+  }
+
+  private Map<String, Object> getConverterProperties(String converterProperty) {
+    return selectSource(converterProperty).originalsWithPrefix(converterProperty + ".");
+  }
+
+  /** A connector that names no converter gets the worker's, with the worker's properties. */
+  private AbstractConfig selectSource(String converterProperty) {
+    return workerConfig == null || originals().get(converterProperty) != null ? this : workerConfig;
   }
 
   /**

@@ -38,6 +38,11 @@ record StoredPaths(List<String> paths, List<String> movedPaths, boolean hasTrans
         .toList();
   }
 
+  /** Returns whether the record's key or a part of it is mapped. */
+  boolean hasKeyPath() {
+    return paths.stream().anyMatch(path -> path.startsWith(RecordField.KEY));
+  }
+
   /** Returns whether the value at {@code position} in the part {@code root} may be stored. */
   boolean containsPosition(SinkRecord record, String root, JsonStreamContext position) {
     if (movedPaths.contains(root) || (!hasTransformation && paths.contains(root))) {
