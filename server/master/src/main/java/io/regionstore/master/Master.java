@@ -204,10 +204,10 @@ public final class Master implements Service {
         (master, request) -> master.snapshotLeases.renewLease(request));
     serveIfActive(
         ClusterMethods.GET_SNAPSHOT_FILE,
-        (master, request) -> completedFuture(master.backupAdmin.getSnapshotFile(request)));
+        (master, request) -> master.backupAdmin.getSnapshotFile(request));
     serveIfActive(
         ClusterMethods.GET_FILE_CREATOR,
-        (master, request) -> completedFuture(master.backupAdmin.getFileCreator(request)));
+        (master, request) -> master.backupAdmin.getFileCreator(request));
   }
 
   private void serveReplicationMethods() {

@@ -105,8 +105,12 @@ public final class BackupAdmin {
                     .build());
   }
 
-  /** A snapshot's regions never change, so this needs no read barrier. */
-  public FileReference getSnapshotFile(SnapshotFileHandle handle) {
+  /** A deposed master may lack the snapshot, or have an uncommitted one with the same id. */
+  public CompletableFuture<FileReference> getSnapshotFile(SnapshotFileHandle handle) {
+    return store.read(() -> resolveFileHandle(handle));
+  }
+
+  private FileReference resolveFileHandle(SnapshotFileHandle handle) {
     long snapshotId = snapshots.getByHandle(handle.getSnapshot()).getSummary().getSnapshotId();
     SnapshotRegion region = snapshots.getRegions(snapshotId).get(handle.getRegionIndex());
     List<FileReference> files =
@@ -140,8 +144,9 @@ public final class BackupAdmin {
     return fileService.getLiveFileServerCount();
   }
 
-  public FileCreator getFileCreator(SnapshotHandle handle) {
-    return FileCreator.newBuilder().setCreatorId(getRestore(handle).getFileCreatorId()).build();
+  public CompletableFuture<FileCreator> getFileCreator(SnapshotHandle handle) {
+    return store.read(
+        () -> FileCreator.newBuilder().setCreatorId(getRestore(handle).getFileCreatorId()).build());
   }
 
   public CompletableFuture<Empty> addRestoreRegions(AddRestoreRegionsRequest request) {
@@ -150,20 +155,25 @@ public final class BackupAdmin {
             && request.getRegionsCount() <= BackupMethods.MAX_BATCH_REGION_COUNT,
         "expected 1 to %d regions, got %d"
             .formatted(BackupMethods.MAX_BATCH_REGION_COUNT, request.getRegionsCount()));
-    long creatorId = getRestore(request.getSnapshot()).getFileCreatorId();
-    return AsyncLoops.forEach(
-            term.getLoop(),
-            request.getRegionsList().stream()
-                .flatMap(region -> region.getFilesList().stream())
-                .toList(),
-            MAX_CONCURRENT_CATALOG_READS,
-            reference ->
-                fileService
-                    .getCache()
-                    .getFile(reference.getFileId())
-                    .thenAccept(file -> RestoreRules.checkFile(reference, file, creatorId)))
+    return getFileCreator(request.getSnapshot())
+        .thenCompose(creator -> checkRestoreFiles(request, creator.getCreatorId()))
         .thenCompose(_ -> store.update(edit -> addRegions(request, edit)))
         .thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  private CompletableFuture<Void> checkRestoreFiles(
+      AddRestoreRegionsRequest request, long creatorId) {
+    return AsyncLoops.forEach(
+        term.getLoop(),
+        request.getRegionsList().stream()
+            .flatMap(region -> region.getFilesList().stream())
+            .toList(),
+        MAX_CONCURRENT_CATALOG_READS,
+        reference ->
+            fileService
+                .getCache()
+                .getFile(reference.getFileId())
+                .thenAccept(file -> RestoreRules.checkFile(reference, file, creatorId)));
   }
 
   private SnapshotRecord addEmptySnapshot(

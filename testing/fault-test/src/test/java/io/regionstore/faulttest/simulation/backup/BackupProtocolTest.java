@@ -9,15 +9,18 @@ import io.regionstore.faulttest.simulation.Node;
 import io.regionstore.protocol.AddRestoreRegionsRequest;
 import io.regionstore.protocol.BackupMethods;
 import io.regionstore.protocol.BeginRestoreRequest;
+import io.regionstore.protocol.ClusterMethods;
 import io.regionstore.protocol.Empty;
 import io.regionstore.protocol.FileChunk;
 import io.regionstore.protocol.ReadSnapshotFileRequest;
 import io.regionstore.protocol.RegionRecord;
+import io.regionstore.protocol.SnapshotFileHandle;
 import io.regionstore.protocol.SnapshotHandle;
 import io.regionstore.protocol.SnapshotPage;
 import io.regionstore.rpc.RpcMethod;
 import io.regionstore.rpc.Transport;
 import io.regionstore.runtime.ErrorCode;
+import io.regionstore.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -77,6 +80,36 @@ class BackupProtocolTest extends BackupFixture {
         addRegions(snapshot, 2, createRegions("", "")),
         ErrorCode.INVALID_ARGUMENT,
         "does not continue");
+  }
+
+  @Test
+  void deposedMasterGivesNoFinalAnswerOnSnapshotOfSuccessor() {
+    Node deposed = script.cluster.getActiveMaster();
+    List<Node> peers = script.cluster.getNodes().stream().filter(node -> node != deposed).toList();
+    script.simulation.getCoordination().partition(deposed.getAddress());
+    script.partitionNode(deposed, peers);
+    SnapshotInfo created = script.await(script.admin.createSnapshot(TABLE, "snapshot"));
+    SnapshotHandle snapshot =
+        SnapshotHandle.newBuilder().setSnapshotId(created.id()).setTableName(TABLE).build();
+
+    List<CompletableFuture<?>> calls =
+        List.of(
+            callServer(
+                deposed,
+                ClusterMethods.GET_SNAPSHOT_FILE,
+                SnapshotFileHandle.newBuilder().setSnapshot(snapshot).build()),
+            callServer(deposed, ClusterMethods.GET_FILE_CREATOR, snapshot),
+            callServer(
+                deposed,
+                BackupMethods.ADD_RESTORE_REGIONS,
+                AddRestoreRegionsRequest.newBuilder()
+                    .setSnapshot(snapshot)
+                    .addAllRegions(createRegions("", ""))
+                    .build()));
+
+    assertThat(calls)
+        .map(call -> script.simulation.awaitFailure(call, Duration.ofMinutes(2)))
+        .allMatch(Futures::isTransient);
   }
 
   private SnapshotPage readPage(SnapshotInfo snapshot) {
