@@ -21,8 +21,12 @@ import org.jspecify.annotations.Nullable;
  * RowLock}.
  */
 public final class RangeLocks {
+  private record RunningDelete(KeyRange range, CompletableFuture<Void> end) {}
+
   /** They may overlap or repeat. */
   private final List<KeyRange> writeLockedRanges = new ArrayList<>();
+
+  private final List<RunningDelete> runningDeletes = new ArrayList<>();
 
   /** The range whose tombstone or load is being committed, and so may already be in a snapshot. */
   private @Nullable KeyRange readLockedRange;
@@ -56,8 +60,24 @@ public final class RangeLocks {
         .forEach(watch -> watch.recordLoad(committed));
   }
 
-  /** Runs {@code load} while {@code range} rejects writes, and no other load can commit. */
+  /**
+   * Runs {@code load} while {@code range} rejects writes, and no other load can commit.
+   *
+   * <p>It first waits for the range deletes that overlap {@code range} now, which may have passed
+   * their deadline and would remove its rows. Later ones are concurrent with it and cannot postpone
+   * it. It holds no lock during that wait, and no range delete waits for a load's lock.
+   */
   public <T> CompletableFuture<T> runLockedLoad(
+      KeyRange range, Supplier<CompletableFuture<T>> load) {
+    return Futures.awaitAll(
+            runningDeletes.stream()
+                .filter(delete -> delete.range.overlaps(range))
+                .map(RunningDelete::end)
+                .toList())
+        .thenCompose(_ -> enqueueLoad(range, load));
+  }
+
+  private <T> CompletableFuture<T> enqueueLoad(
       KeyRange range, Supplier<CompletableFuture<T>> load) {
     CompletableFuture<T> result =
         lastLoad.thenCompose(
@@ -94,13 +114,23 @@ public final class RangeLocks {
     return !rowLocksByKey.isEmpty() && rowLocksByKey.containsKey(key);
   }
 
-  /** Locks the range of a range delete. */
-  public void lockWrites(KeyRange range) {
+  /** Runs {@code delete} while {@code range} rejects writes, and its loads wait. */
+  public <T> CompletableFuture<T> runLockedDelete(
+      KeyRange range, Supplier<CompletableFuture<T>> delete) {
     watches.forEach(watch -> watch.recordRangeDelete(range));
     writeLockedRanges.add(range);
+    var running = new RunningDelete(range, new CompletableFuture<>());
+    runningDeletes.add(running);
+    return Futures.invoke(delete)
+        .whenComplete(
+            (_, _) -> {
+              unlockWrites(range);
+              runningDeletes.remove(running);
+              running.end.complete(null);
+            });
   }
 
-  public void unlockWrites(KeyRange range) {
+  private void unlockWrites(KeyRange range) {
     writeLockedRanges.remove(range);
   }
 

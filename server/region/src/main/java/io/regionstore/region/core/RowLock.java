@@ -60,6 +60,11 @@ public final class RowLock {
     return true;
   }
 
+  /** Returns whether an attempt has been admitted, so that the update has started. */
+  public boolean isAdmitted() {
+    return isAdmitted;
+  }
+
   /** Strengthens the lock for the next attempt. Returns false if it already excludes reads. */
   public boolean escalateLock(ClusterTimes currentTimes) {
     if (readTimes != null) {

@@ -28,7 +28,6 @@ import io.regionstore.region.maintenance.Flusher;
 import io.regionstore.rpc.CurrentCaller;
 import io.regionstore.runtime.ErrorCode;
 import io.regionstore.runtime.Failpoint;
-import io.regionstore.runtime.Futures;
 import io.regionstore.runtime.StoreException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  * Deletes a key range of one region, at a cost that does not depend on its rows.
  *
  * <ol>
- *   <li>Lock the range, so that it rejects writes. Reads, and writes of other keys, continue.
+ *   <li>Lock the range, so that it rejects writes and delays loads. Reads, and writes of other
+ *       keys, continue.
  *   <li>Flush the region if a memtable has a row in the range. No replay restores one afterwards.
  *   <li>Commit point: one CAS adds a {@link RangeTombstone} that masks all present files. The range
  *       also rejects reads until the outcome is definite.
@@ -129,8 +129,18 @@ public final class RangeDeleteHandler {
       return completedFuture(createRejection(Rejections.createOverloaded(OverloadCause.DEADLINE)));
     }
     KeyRange range = getRange(request).intersect(region.getRange());
-    region.getRangeLocks().lockWrites(range);
-    return Futures.invoke(() -> flusher.flushRowsIn(region, range))
+    return region
+        .getRangeLocks()
+        .runLockedDelete(range, () -> flushAndCommit(region, request, range, schemaCheck));
+  }
+
+  private CompletableFuture<DeleteRangeResponse> flushAndCommit(
+      Region region,
+      DeleteRangeRequest request,
+      KeyRange range,
+      Consumer<TableSchema> schemaCheck) {
+    return flusher
+        .flushRowsIn(region, range)
         .thenCompose(_ -> estimateMaskedBytes(region.getRecord(), range))
         .thenApply(
             sizeBytes ->
@@ -144,8 +154,7 @@ public final class RangeDeleteHandler {
         .thenCompose(
             tombstone ->
                 commitQueue.runExclusively(
-                    () -> commitOnce(region, request, tombstone, schemaCheck)))
-        .whenComplete((_, _) -> region.getRangeLocks().unlockWrites(range));
+                    () -> commitOnce(region, request, tombstone, schemaCheck)));
   }
 
   private CompletableFuture<Long> estimateMaskedBytes(RegionRecord record, KeyRange range) {

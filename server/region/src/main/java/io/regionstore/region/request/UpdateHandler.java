@@ -126,6 +126,12 @@ public final class UpdateHandler {
   /** Returns null if the attempt is to be repeated. */
   private @Nullable CompletableFuture<UpdateResponse> attemptUpdate(
       UpdateRequest request, RequestTrace trace, byte[] key, RowLock lock, ReadContext context) {
+    // The scheduler checks only the first step, which may have been held for an opening region.
+    // An admitted update continues, because its evaluation may be slower than any timeout.
+    if (!lock.isAdmitted()
+        && trace.getCaller().isExpired(host.environment().getEventLoop().getMonotonicNanos())) {
+      return completedFuture(createRejection(Rejections.createOverloaded(OverloadCause.DEADLINE)));
+    }
     UpdateResponse.Builder response = createResponse();
     RequestRouter.Routes routes =
         router.getReadRoutes(request.getTableId(), request.getSchemaVersion());

@@ -4,6 +4,9 @@ import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.regionstore.client.AsyncAdmin;
+import io.regionstore.client.Condition;
+import io.regionstore.client.LoadFile;
+import io.regionstore.client.LoadFileBuilder;
 import io.regionstore.client.RegionInfo;
 import io.regionstore.client.Retention;
 import io.regionstore.client.RowMutation;
@@ -23,6 +26,7 @@ import io.regionstore.runtime.ErrorCode;
 import io.regionstore.simulation.NetworkRule;
 import io.regionstore.simulation.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -72,6 +76,67 @@ class CallOutcomeTest {
 
     assertThat(script.get("k2")).contains("later");
     assertThat(script.get("k1")).contains("earlier");
+  }
+
+  @Test
+  void loadWaitsForExpiredRangeDeleteOnlyWithinItsRange() {
+    script.put("k1", "earlier");
+    // Delays only the flush's file, so the files of the loads overtake it.
+    NetworkRule slowFlush =
+        simulation
+            .getNetwork()
+            .delayMessages(
+                message -> message.isReply() && message.method().name().endsWith("StoreFile"),
+                Duration.ofMillis(400));
+    assertUnknownOutcome(script.table.withDeadlineAfter(Duration.ofMillis(100)).deletePrefix("k"));
+    slowFlush.remove();
+
+    var overlappingLoad = script.table.load(createLoadFile(/* loadId= */ 1, "k2"));
+    script.await(script.table.load(createLoadFile(/* loadId= */ 2, "z")));
+    assertThat(script.get("k1")).contains("earlier");
+    script.await(overlappingLoad);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(script.get("k1")).isEmpty();
+    assertThat(script.get("k2")).contains("loaded");
+  }
+
+  private static LoadFile createLoadFile(long loadId, String key) {
+    var files = new ArrayList<LoadFile>();
+    var builder = new LoadFileBuilder(loadId, List.of(), files::add);
+    builder.add(RowMutation.create(key).setCell(ScriptedCluster.FAMILY, "q", "loaded"));
+    builder.finish();
+    return files.getFirst();
+  }
+
+  @Test
+  void startsNoUpdateThatHasWaitedForOpeningPastItsDeadline() {
+    script.put("row", "earlier");
+    simulation
+        .getNetwork()
+        .delayMessages(
+            message -> message.isReply() && message.method().name().startsWith("Read"),
+            Duration.ofMillis(300));
+    script.findOwner("row").getProcess().kill();
+    var opening = script.table.get("row");
+    var keys = new ArrayList<String>();
+    while (!opening.isDone()) {
+      keys.add("row" + keys.size());
+      RowMutation mutation =
+          RowMutation.create(keys.getLast()).setCell(ScriptedCluster.FAMILY, "q", "late");
+      var _ =
+          script
+              .table
+              .withDeadlineAfter(Duration.ofMillis(50))
+              .checkAndMutate(Condition.rowIsAbsent(), mutation);
+      simulation.runFor(Duration.ofMillis(50));
+    }
+    simulation.runFor(Duration.ofSeconds(5));
+
+    // The deadlines of the last two updates may follow the opening.
+    assertThat(keys.subList(0, keys.size() - 2))
+        .isNotEmpty()
+        .allSatisfy(key -> assertThat(script.get(key)).isEmpty());
   }
 
   @Test
