@@ -35,10 +35,15 @@ public interface OperatorClient extends RegionStoreClient {
   <Q, R> R writeToAnyServer(RpcMethod<Q, R> method, Q request);
 
   /**
-   * Returns the timestamp that a put to the table would get now, and blocks. It needs the right
-   * {@code write}. A server of 0.4.0 or earlier returns none.
+   * Returns a timestamp that follows earlier puts and precedes later ones in every region of the
+   * table, and blocks. It needs the right {@code write}, and is refused while the table's assigned
+   * timestamps are ahead of cluster time. Servers of 0.4.0 or earlier are skipped, so the result is
+   * empty if there is no other.
    */
   OptionalLong assignTimestampMicros(String tableName);
+
+  /** As {@link #assignTimestampMicros}, without blocking. */
+  CompletableFuture<OptionalLong> startTimestampAssignment(String tableName);
 
   /** Returns the id of the table that has the name now, and blocks. */
   long lookUpTableId(String tableName);

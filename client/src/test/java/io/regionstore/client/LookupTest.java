@@ -47,6 +47,20 @@ class LookupTest extends SimulatedClientTest {
     assertThat(cluster.listValues(formatKey(252))).hasSize(2);
   }
 
+  /** The fake servers answer a write without rows as those of 0.4.0 do. */
+  @Test
+  void asksEachOldServerOnceForTimestamp() {
+    IntStream.range(1, 1000).forEach(index -> cluster.splitRegion(formatKey(index)));
+    cluster.moveRegion(formatKey(500), 1);
+    cluster.moveRegion(formatKey(999), 2);
+
+    assertThat(
+            await(
+                OperatorClient.fromClient(client).startTimestampAssignment(FakeCluster.TABLE_NAME)))
+        .isEmpty();
+    assertThat(cluster.servers).allSatisfy(server -> assertThat(server.writeRequests).hasSize(1));
+  }
+
   @Test
   void keepsLocationsDuringOverload() {
     firstServer.rejectionInjector = key -> Rejection.Reason.OVERLOADED;

@@ -235,7 +235,12 @@ public final class DefaultClient implements GatewayClient, OperatorClient {
 
   @Override
   public OptionalLong assignTimestampMicros(String tableName) {
-    return caller.awaitRead(getCachedTable(tableName, CallerIdentity.SELF)::assignTimestampMicros);
+    return caller.awaitRead(() -> startTimestampAssignment(tableName));
+  }
+
+  @Override
+  public CompletableFuture<OptionalLong> startTimestampAssignment(String tableName) {
+    return getCachedTable(tableName, CallerIdentity.SELF).assignTimestampMicros();
   }
 
   @Override

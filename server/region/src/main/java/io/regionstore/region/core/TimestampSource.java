@@ -65,11 +65,7 @@ public final class TimestampSource {
           "table '%s' has no timestamp left to assign after timestamp=%d: use explicit timestamps"
               .formatted(schema.getName(), lastMicros));
     }
-    // An unconfirmed step back would make the cell expire early once the clocks are corrected.
-    long nowMicros =
-        exceedsLagLimit(schema, times.latestMicros() - times.trustedMicros())
-            ? times.latestMicros()
-            : times.trustedMicros();
+    long nowMicros = selectClockMicros(schema, times);
     long clockMicros = nowMicros - getExcessMicros(schema, nowMicros);
     // Writes in different milliseconds are different versions, also while the sequence is ahead.
     long incrementMicros =
@@ -79,6 +75,14 @@ public final class TimestampSource {
     sequence.lastClockMicros = clockMicros;
     sequence.lastTimestampMicros = Math.max(lastMicros + incrementMicros, nowMicros);
     return sequence.lastTimestampMicros - getExcessMicros(schema, sequence.lastTimestampMicros);
+  }
+
+  /** Returns the time that the table's assigned timestamps follow, unless they are ahead. */
+  public static long selectClockMicros(TableSchema schema, ClusterTimes times) {
+    // An unconfirmed step back would make the cell expire early once the clocks are corrected.
+    return exceedsLagLimit(schema, times.latestMicros() - times.trustedMicros())
+        ? times.latestMicros()
+        : times.trustedMicros();
   }
 
   /**
