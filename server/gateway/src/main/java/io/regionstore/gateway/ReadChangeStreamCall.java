@@ -77,6 +77,10 @@ final class ReadChangeStreamCall {
   private EventLoop.ScheduledTask waitingHeartbeat = () -> {};
   private long lastHeartbeatNanos;
   private long nextRegionCountNanos;
+
+  /** Until it has a token, a caller that named no start would retry from a later present. */
+  private boolean needsStartToken;
+
   private boolean hasTooManyRegions;
   private boolean hasBacklog = true;
   private boolean isReading;
@@ -109,6 +113,7 @@ final class ReadChangeStreamCall {
         (heartbeatInterval.isZero() ? DEFAULT_HEARTBEAT_INTERVAL : heartbeatInterval).toNanos();
     lastHeartbeatNanos = resources.loop().getMonotonicNanos();
     nextRegionCountNanos = lastHeartbeatNanos;
+    needsStartToken = !request.hasContinuationTokens() && !request.hasStartTime();
   }
 
   /** Called by the handler of the call. */
@@ -177,6 +182,9 @@ final class ReadChangeStreamCall {
         if (!observer.isReady()) {
           stallCheck = resources.loop().schedule(resources.stallTimeout(), this::checkStall);
           return;
+        } else if (needsStartToken) {
+          needsStartToken = false;
+          observer.onNext(ChangeStreamMessages.encodeHeartbeat(token));
         } else if (unsentChanges.hasNext()) {
           sendPart(unsentChanges.next());
         } else if (!unsentPages.isEmpty()) {

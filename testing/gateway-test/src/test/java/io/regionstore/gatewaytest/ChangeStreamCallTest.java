@@ -136,6 +136,27 @@ class ChangeStreamCallTest {
     }
   }
 
+  @Test
+  void sendsTokenFirstIfRequestHasNoStart() {
+    Table table = createTable("unstarted", List.of());
+    ReadChangeStreamRequest.Builder request = createRequest("unstarted").clearContinuationTokens();
+    request.getHeartbeatDurationBuilder().setSeconds(3600);
+
+    try (Context.CancellableContext context = Context.current().withCancellation()) {
+      context.run(
+          () -> {
+            ReadChangeStreamResponse first =
+                GATEWAY.createStub().readChangeStream(request.build()).next();
+            request
+                .getContinuationTokensBuilder()
+                .addTokens(first.getHeartbeat().getContinuationToken());
+          });
+    }
+    table.put("missed", "f", "q", "v");
+
+    assertThat(readKeys(request, 1)).containsExactly("missed");
+  }
+
   private static Table createTable(String name, List<String> splitKeys) {
     GATEWAY
         .getClient()
