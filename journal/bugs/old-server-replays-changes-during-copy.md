@@ -17,8 +17,8 @@ So the flag no longer survives a target of 0.4.0 whose source, also of 0.4.0, om
 | The source answers a flagged cursor from 0.4.0 with `is_expired` | A source of 0.4.0 does not |
 | Store a cursor that 0.4.0 cannot use, so that it waits | The replica would never resume after a downgrade |
 
-**Cost.** A server of 0.4.0 that takes over repeats the segment's copy from its start, and skips the uncopied rows' changes, as in every copy that it starts. If the source then tightens a rule and an upgraded server takes over before that copy ends, [a row can lack its cell until the copy arrives](replica-lacks-row-beside-repeated-copy.md#what-remains). That follows from reading. Before this fix, it needed a server of 0.4.0 at the start of the copy or in the source.
+**Cost.** A server of 0.4.0 that takes over repeats the segment's copy from its start, and skips the uncopied rows' changes, as in every copy that it starts. If the source then tightens a rule and an upgraded server takes over before that copy ends, [a row can lack its cell until the copy arrives](replica-lacks-row-beside-repeated-copy.md#what-remains). An independent model tester showed that on real processes: the row was absent in 93 of 150 reads. The fix stays, because the old bug needed fewer conditions and repeated changes in the stream. Before this fix, it needed a server of 0.4.0 at the start of the copy or in the source.
 
 **Checked** on real processes with 0.4.0. The tester's script failed before the fix, and passed after it. Another script moved, split and merged both tables and killed both releases' servers during repeated copies. Before the fix, 7 copies had 5 reads of an earlier state. After it, 12 copies had none, and no repeated or skipped change in the replica's stream. Neither had 7 copies under masters of 0.4.0. With only upgraded servers, 16 rule changes beside splits, moves and kills left no row lacking.
 
-**Tests.** `LaggingReplicaTest#returnsNoUncopiedRowToEarlierStateOnServerOfPreviousRelease` emulates 0.4.0 by giving the next owner the stored flag as an unknown field. Its earlier emulation hid the flag from the first owner too, so that no segment ever stored it. `#keepsRowWhoseRuleTightensAfterSplitAndCrashDuringRepeatedCopy` covers upgraded owners. The mutant is `replica-previous-release-restarts-copy`.
+**Tests.** `LaggingReplicaTest#returnsNoUncopiedRowToEarlierStateOnServerOfPreviousRelease` emulates 0.4.0 by giving the next owner the stored flag as an unknown field. Its earlier emulation hid the flag from the first owner too, so that no segment ever stored it. `#keepsRowWhoseRuleTightensAfterSplitAndCrashDuringRepeatedCopy` covers upgraded owners. A tester reviewed the new emulation, and found the test as strict. `ReplicasTest` covers the decoding. The mutant is `replica-previous-release-restarts-copy`.

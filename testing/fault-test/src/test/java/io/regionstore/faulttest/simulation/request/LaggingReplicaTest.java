@@ -139,7 +139,9 @@ class LaggingReplicaTest extends ReplicationScenario {
     target.crashOwner("y");
 
     assertThat(pollPresence("y", /* isPresent= */ false)).isFalse();
-    assertThat(openedSegments).anyMatch(segment -> segment.getCursor().getFollowsUncopiedKeys());
+    assertThat(openedSegments)
+        .map(ReplicaSegment::getCursor)
+        .anyMatch(cursor -> cursor.getFollowsUncopiedKeys() && cursor.hasCopyKey());
     simulation.runFor(Duration.ofSeconds(60));
     assertEqualTables();
   }
