@@ -227,6 +227,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [After a move, flushed changes cannot be read without a quorum](bugs/change-reads-fail-without-quorum.md)
 - [With a change stream, a crashed server's regions stayed offline on full disks](bugs/change-stream-doubles-spill.md)
 - [With a change stream, a cut-off master fences every region server](bugs/change-stream-makes-cut-off-master-fence-all-servers.md)
+- [A gateway change stream without a start skips changes after an early retry](bugs/change-stream-without-start-skips-changes-after-retry.md)
 - [A request for a change token fails after its table or stream was replaced](bugs/change-token-request-fails-after-stream-is-replaced.md)
 - [A change with millions of cells exhausted the gateway's heap](bugs/change-with-many-cells-exhausts-gateway-heap.md)
 - [Changes expire at once if half of the hosts start late](bugs/changes-expire-without-clock-majority.md)
@@ -262,6 +263,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [`--start-time 20260922` is read as microseconds](bugs/compact-date-is-read-as-microseconds.md)
 - [After a restart and a rule change, a compaction returns an expired version](bugs/compaction-after-restart-returns-expired-version.md)
 - [`table compact` succeeds without compacting a region that moves and returns](bugs/compaction-is-skipped-when-a-region-moves-and-returns.md)
+- [`complete_until` is minutes old if a server has many regions of replicas](bugs/complete-until-lags-with-many-regions.md)
 - [`complete_until` stops while a replica's region is on a server of 0.4.0](bugs/complete-until-stops-on-old-region-server.md)
 - [Concurrent aggregates exhausted the gateway's heap](bugs/concurrent-aggregates-exhaust-gateway-heap.md)
 - [Eight backup jobs ended every master](bugs/concurrent-backup-jobs-exhaust-master-heap.md)
@@ -295,6 +297,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A delayed prune deleted the files of a later, verified backup](bugs/delayed-prune-deletes-files-of-later-backup.md)
 - [After a restart, deleting the newest version returns an expired one](bugs/delete-after-restart-returns-expired-version.md)
 - [A denied undrop, clone or snapshot drop said that the snapshot did not exist](bugs/denial-reported-as-missing-snapshot.md)
+- [A deposed master fails directory backups and restores](bugs/deposed-master-fails-directory-backup.md)
 - [A deposed master fences every healthy region server](bugs/deposed-master-fences-healthy-servers.md)
 - [A deposed server's lookup makes valid writes fail as invalid](bugs/deposed-server-lookup-reports-existing-family-as-unknown.md)
 - [A derived record kept reads on a corrupt replica until the quorum returned](bugs/derived-record-keeps-reads-on-a-corrupt-replica.md)
@@ -314,6 +317,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A gateway that had exited blocked changes of rights](bugs/exited-gateway-blocks-changes-of-rights.md)
 - [The gateway retries an expired drop, and drops the recreated table](bugs/expired-drop-deletes-recreated-table.md)
 - [A grant that has timed out restores a revoked right](bugs/expired-grant-restores-revoked-right.md)
+- [An expired range delete removes the rows of a later load](bugs/expired-range-delete-removes-later-load.md)
 - [`export` continues on a full disk, and hides the cause](bugs/export-continues-on-full-disk.md)
 - [A revocation ignored a duplicate gateway whose refresh had failed](bugs/failed-refresh-hides-a-duplicate-gateway.md)
 - [A failed start kept its raised process counts](bugs/failed-start-keeps-process-counts.md)
@@ -343,6 +347,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [After many retention changes, one get stops all region servers](bugs/get-after-retention-changes-stops-region-servers.md)
 - [With a nested rule, every alteration takes an undo snapshot](bugs/harmless-alter-takes-undo-snapshot.md)
 - [Latency from the master reveals expired cells](bugs/heartbeat-latency-reveals-expired-cells.md)
+- [A held update starts after its deadline, and replaces a later put](bugs/held-update-starts-after-deadline.md)
 - [A leading coordinator whose disk hangs stays ready, and a restart of another stops the quorum](bugs/hung-coordinator-stays-leader.md)
 - [Import and export failed without an active master](bugs/import-and-export-need-a-master.md)
 - [An import or a Spark write continues in a new table of the same name](bugs/import-continues-in-replaced-table.md)
@@ -388,6 +393,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [A load stayed half applied because of an unrelated row](bugs/load-is-rejected-for-unrelated-row.md)
 - [A load undoes a write that followed its deadline](bugs/load-undoes-write-after-its-deadline.md)
 - [A loaded server was evicted and fenced as stalled](bugs/loaded-server-is-fenced-as-stalled.md)
+- [A log started without a segment, and no master could become active again](bugs/log-starts-without-segment.md)
 - [With long keys, a compaction exhausts the heap of every region server](bugs/long-keys-exhaust-heap-in-compaction.md)
 - [A long error message turned NOT_FOUND or INVALID_ARGUMENT into INTERNAL](bugs/long-status-message-becomes-internal.md)
 - [A transfer that takes 8 s never completes within a timeout of 30 s](bugs/long-transfer-never-completes.md)
@@ -423,7 +429,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [`--change-retention` succeeded on an old cluster, and enabled no stream](bugs/old-master-ignores-change-retention.md)
 - [A master of 0.4.0 ignores the time that a confirmation states](bugs/old-master-ignores-stated-time.md)
 - [A server of an old release joins an upgraded cluster and loses writes](bugs/old-server-joins-upgraded-cluster.md)
-- [A region server of 0.4.0 returns a replica's rows to earlier states during a repeated copy](bugs/old-server-replays-changes-during-copy.md)
+- [A region server of 0.4.0 returned a replica's rows to earlier states during a repeated copy](bugs/old-server-replays-changes-during-copy.md)
 - [Older coordinators deleted files that the current ones needed](bugs/older-coordinators-delete-current-files.md)
 - [A file server that found older coordinators stopped only itself](bugs/older-coordinators-halt-the-cluster.md)
 - [Coordinators that returned to an older copy lost the later rows](bugs/older-coordinators-lose-later-rows.md)
@@ -577,6 +583,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [The Kafka sink commits valid records that a replica has rejected](bugs/sink-commits-records-that-replica-rejects.md)
 - [The Kafka sink resends no failed row under steady traffic](bugs/sink-delays-resend-under-steady-traffic.md)
 - [The Kafka sink commits past a record whose dead letter has failed](bugs/sink-drops-record-when-dead-letter-fails.md)
+- [The Kafka sink drops a value whose JSON type differs from its schema's](bugs/sink-drops-value-of-wrong-json-type.md)
 - [An outage exhausts the heap of the Kafka sink's worker](bugs/sink-exhausts-worker-heap-in-outage.md)
 - [The Kafka sink fails if a pause interrupts an assignment](bugs/sink-fails-after-interrupted-assignment.md)
 - [A late request of the Kafka sink outlives the task's membership](bugs/sink-late-request-outlives-membership.md)
@@ -589,6 +596,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [The Kafka sink stalls after a resume with a full buffer](bugs/sink-stalls-after-resume-with-full-buffer.md)
 - [The Kafka sink stores one field's digits in another](bugs/sink-stores-digits-of-other-field.md)
 - [The Kafka sink stores `18446744073709551615` as `-1`](bugs/sink-stores-other-number-than-record.md)
+- [The Kafka sink stores a record of which the converter has skipped bytes](bugs/sink-stores-record-with-unread-bytes.md)
 - [The Kafka sink stores what the converter has cast to a declared type](bugs/sink-stores-value-cast-to-declared-type.md)
 - [The Kafka sink writes nothing while commits are slow](bugs/sink-writes-nothing-with-slow-commits.md)
 - [The Kafka sink swaps two records with the same key and timestamp](bugs/sink-writes-rows-of-revoked-partition.md)
@@ -609,6 +617,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [Spark misreads two columns whose names differ only in case](bugs/spark-misreads-columns-that-differ-in-case.md)
 - [Spark reads `72F` as 72.0](bugs/spark-reads-unfit-text-as-number.md)
 - [A Spark query failed if two string literals differed only in invalid UTF-8](bugs/spark-rejects-literals-with-invalid-utf8.md)
+- [After a corrected clock jump, a Spark write is lost or hides later puts](bugs/spark-write-lost-after-corrected-clock-jump.md)
 - [A wrong clock on Spark's driver discards writes](bugs/spark-write-lost-with-wrong-driver-clock.md)
 - [On full disks, a split or move stopped the reads of its range](bugs/split-on-full-disks-stops-reads.md)
 - [A split within thousands of range deletes times out](bugs/split-within-range-deletes-times-out.md)

@@ -11,6 +11,8 @@ No operation failed, the write p99 was 29.5 ms, and the audit of 877,653 rows fo
 A tester also upgraded, downgraded and upgraded `c3bc53c3` under a light load from the client of 0.4.0, with a replica in a cluster of 0.4.0, a stored change token, and backups. 31,851 operations, five audits and ten restores showed no violation.
 That build opened the directories of `4490e16`, `ba72e4c3` and `7cceb033`, and the backups and snapshots of the last two, with equal exports.
 
+The script also passed from 0.4.0 to `0278f4c2`, with no failed operation and no violation in 746,106 rows.
+
 ## Earlier testers' scripts
 
 The 216 scripts of earlier bugs ran at `c3bc53c3` on shared CPUs, in their default forms. Those whose ports were in use, or that timed out under a load average near 290, ran again.
@@ -29,7 +31,7 @@ Three of the 208 first timed out on overloaded CPUs, two of them twice. They hel
 
 ## Mutants
 
-All 294 mutants ran at `c3bc53c3`, and four were not caught. One no longer compiled, one no longer removed its rule, and a second check covered the rule of another. The fourth's test was skipped, because the runner's copy lacked SeaweedFS. All four are caught after their repair. The 43 that were added or changed up to `68a487b2` were all caught at that commit.
+All 294 mutants ran at `c3bc53c3`, and four were not caught. One no longer compiled, one no longer removed its rule, and a second check covered the rule of another. The fourth's test was skipped, because the runner's copy lacked SeaweedFS. All four are caught after their repair. The 43 that were added or changed up to `68a487b2` were all caught at that commit, and the 48 up to `17268265` at `e6f2d085`.
 
 ## Long fault tests
 
