@@ -48,7 +48,7 @@ A synchronized term compares each process's first reading with the stored one. R
 
 On real processes, two of three hosts paused for 10 s and the master restarted. Before, 54 of 54 puts under the age limit were backdated, and afterwards none was accepted. Nor was any across a restart of both masters in turn, until the correction (one run each).
 
-A restart of the master no longer ends a false pause. A stored reading of a process that was down during a pause of the master's machine can also be up to a minute old, and then shows a pause that cluster time has followed. The usual votes or a stated time dismiss that.
+A restart of the master no longer ends a false pause. A stored reading of a process that was down during a pause of the master's machine can also be up to a minute old, and then shows a pause that cluster time has followed. The usual votes or a stated time dismiss that. The change also caused [three false pauses](new-term-restores-false-pause.md).
 
 ## What remains
 

@@ -52,6 +52,11 @@ public final class PeerClocks {
   private long clusterOffsetMicros = NO_OFFSET;
   private long lastStepMicros = Long.MIN_VALUE;
 
+  /** Bounds the slew of a monotonic clock that has advanced by {@code elapsedMicros}. */
+  public static long computeMaxSlewMicros(long elapsedMicros) {
+    return elapsedMicros / MIN_ELAPSED_TO_SLEW_RATIO;
+  }
+
   /** Sets the offset of cluster time. A rise reduces the leads, and a fall changes none. */
   public void setClusterOffset(long offsetMicros, long nowMicros) {
     long changeMicros = offsetMicros - clusterOffsetMicros;

@@ -3,6 +3,8 @@ package io.regionstore.master.clock;
 import io.regionstore.coordination.WallClockReading;
 import io.regionstore.master.store.BootClockSample;
 import io.regionstore.protocol.ClusterTimes;
+import io.regionstore.protocol.PeerClocks;
+import io.regionstore.runtime.BootClockReading;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -55,13 +58,34 @@ final class BootClocks {
   }
 
   private record Sample(
-      String host, WallClockReading reading, ClockBounds bounds, long receiveNanos) {}
+      String host,
+      WallClockReading reading,
+      ClockBounds bounds,
+      long receiveNanos,
+      long localSlewMicros) {
+    /** Returns the known slew of this process's monotonic clock since the reading. */
+    long measureLocalSlewMicros(BootClockReading localClock) {
+      return localClock.slewMicros() - localSlewMicros;
+    }
 
+    /** Bounds the slew that {@link #measureLocalSlewMicros} omits. */
+    long computeMaxUnknownSlewMicros(BootClockReading localClock, long nowMicros) {
+      return localClock.isSlewKnown()
+          ? 0
+          : PeerClocks.computeMaxSlewMicros(nowMicros - receiveNanos / 1_000);
+    }
+  }
+
+  private final Supplier<BootClockReading> localBootClock;
   private final Map<Long, Sample> samplesByClockId = new TreeMap<>();
   private final Map<String, Long> bootIdsByProcessName = new HashMap<>();
   private final Map<String, Long> rebootNanosByHost = new HashMap<>();
   private final Set<Long> consumedClockIds = new HashSet<>();
   private boolean hasUnstoredClock;
+
+  BootClocks(Supplier<BootClockReading> localBootClock) {
+    this.localBootClock = localBootClock;
+  }
 
   private static boolean isMajority(long hostCount, int knownHostCount) {
     return 2 * hostCount > Math.min(knownHostCount, MAX_STORED_COUNT);
@@ -76,7 +100,8 @@ final class BootClocks {
                 host,
                 reading,
                 ClockBounds.fromReading(reading.getBootClockMicros(), sendNanos, receiveNanos),
-                receiveNanos));
+                receiveNanos,
+                localBootClock.get().slewMicros()));
     hasUnstoredClock |= previous == null && samplesByClockId.size() <= MAX_STORED_COUNT;
     Long previousBootId = bootIdsByProcessName.put(reading.getProcessName(), reading.getBootId());
     if (previousBootId != null && previousBootId != reading.getBootId()) {
@@ -132,13 +157,16 @@ final class BootClocks {
   private BootClockSample createStoredSample(
       long clockId, long nowNanos, Map<String, Long> leadsByProcessName) {
     Sample sample = Objects.requireNonNull(samplesByClockId.get(clockId));
+    BootClockReading localClock = localBootClock.get();
+    long unknownSlewMicros = sample.computeMaxUnknownSlewMicros(localClock, nowNanos / 1_000);
     long timeMicros =
         nowNanos / 1_000 - leadsByProcessName.getOrDefault(sample.reading().getProcessName(), 0L);
+    timeMicros -= sample.measureLocalSlewMicros(localClock);
     BootClockSample.Builder stored =
         BootClockSample.newBuilder()
             .setClockId(clockId)
             .setMinTimeMicros(timeMicros + sample.bounds().minOffsetMicros())
-            .setMaxTimeMicros(timeMicros + sample.bounds().maxOffsetMicros())
+            .setMaxTimeMicros(timeMicros + sample.bounds().maxOffsetMicros() + unknownSlewMicros)
             .setSlewMicros(sample.reading().getSlewMicros());
     if (sample.reading().hasSuspendMicros()) {
       stored.setSuspendMicros(sample.reading().getSuspendMicros());
@@ -181,8 +209,13 @@ final class BootClocks {
           && stored.hasSuspendMicros()
           && sample.reading().getIsSlewKnown()
           && consumedClockIds.add(stored.getClockId())) {
-        long runningMicros = measureRunningTime(List.of(stored), endMicros).minOffsetMicros();
-        long medianMicros = measureRunningTime(storedSamples, endMicros).maxOffsetMicros();
+        BootClockReading localClock = localBootClock.get();
+        long maxSlewMicros =
+            sample.measureLocalSlewMicros(localClock)
+                + sample.computeMaxUnknownSlewMicros(localClock, endMicros);
+        long runningMicros =
+            measureRunningTime(List.of(stored), endMicros - maxSlewMicros).minOffsetMicros();
+        long medianMicros = measureMaxMedianMicros(storedSamples, endMicros);
         long leadMicros =
             runningMicros
                 - ClockBounds.clampToDrift(runningMicros, runningMicros)
@@ -193,6 +226,15 @@ final class BootClocks {
       }
     }
     return leadsByProcessName;
+  }
+
+  /** Returns an upper bound on the median host's elapsed time, which includes its suspends. */
+  private long measureMaxMedianMicros(List<BootClockSample> storedSamples, long endMicros) {
+    List<BootClockSample> unadjustedSamples =
+        storedSamples.stream().map(it -> it.toBuilder().clearSuspendMicros().build()).toList();
+    return Math.max(
+        measureRunningTime(storedSamples, endMicros).maxOffsetMicros(),
+        measureRunningTime(unadjustedSamples, endMicros).maxOffsetMicros());
   }
 
   private ClockBounds measureRunningTime(List<BootClockSample> storedSamples, long endMicros) {

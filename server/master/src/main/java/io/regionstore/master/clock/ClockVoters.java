@@ -61,7 +61,7 @@ public final class ClockVoters {
   private final MetadataStore store;
   private final MetadataState state;
   private final FileServiceClient fileService;
-  private final BootClocks bootClocks = new BootClocks();
+  private final BootClocks bootClocks;
   private final PauseDetector heartbeatPauses = new PauseDetector();
   private final PauseDetector pollPauses = new PauseDetector();
 
@@ -79,6 +79,11 @@ public final class ClockVoters {
   /** When a heartbeat last showed a pause of this machine. */
   private long lastPauseNanos = Long.MIN_VALUE;
 
+  /**
+   * The proved lag that stated times have refuted. The stored readings of late processes keep it.
+   */
+  private long refutedLagMicros;
+
   private List<ServerRecord> addedRegionServers = List.of();
 
   public ClockVoters(MasterTerm term, MetadataStore store, FileServiceClient fileService) {
@@ -86,6 +91,7 @@ public final class ClockVoters {
     this.store = store;
     this.state = store.getState();
     this.fileService = fileService;
+    this.bootClocks = new BootClocks(term.getContext().environment()::readBootClock);
   }
 
   /**
@@ -204,9 +210,10 @@ public final class ClockVoters {
         .forEach(
             (name, leadMicros) -> {
               PeerClocks.Reading reading = peerReadingsByName.get(name);
-              if (reading != null) {
+              long unrefutedMicros = ClusterTimes.filterForwardStep(leadMicros - refutedLagMicros);
+              if (reading != null && unrefutedMicros > 0) {
                 peerClocks.setClusterOffset(offsetMicros, nowMicros);
-                peerClocks.restoreProvedLead(name, reading, leadMicros);
+                peerClocks.restoreProvedLead(name, reading, unrefutedMicros);
               }
             });
   }
@@ -221,9 +228,11 @@ public final class ClockVoters {
 
   /** Dismisses every lead, proved or not, that precedes the monotonic time {@code endMicros}. */
   void dismissLeadsBefore(long endMicros) {
+    long previousLagMicros = computePauseLagMicros();
     peerClocks.listLeads().stream()
         .filter(lead -> lead.detectionMicros() < endMicros)
         .forEach(peerClocks::dismissLead);
+    refutedLagMicros += previousLagMicros - computePauseLagMicros();
   }
 
   /** That host may have paused earlier for as long, so it completes no majority. */

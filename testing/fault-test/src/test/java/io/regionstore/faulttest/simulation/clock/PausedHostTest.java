@@ -445,6 +445,98 @@ class PausedHostTest extends ClockScenario {
     confirmClock();
   }
 
+  /** A region server's stored reading is up to 20 s old, and its wall clock refutes no lead. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restartDuringSlewOfMasterProvesNoPause(boolean isSlewKnown) {
+    setRetention(SHORT_AGE_LIMIT);
+    Node master = stopStandby();
+    if (!isSlewKnown) {
+      master.getBootClock().disableSlewReporting();
+    }
+    script.cluster.getNodes(Role.REGION_SERVER).getFirst().setClockOffset(Duration.ofHours(2));
+    restartMaster(master);
+    Duration slew = Duration.ofMillis(50);
+    // The slew lasts from 8 s to 38 s of the term, so it covers the poll at 20 s.
+    for (int index = 1; index <= 60; index++) {
+      pauseMachines(List.of(master), slew);
+      master.getBootClock().addSlew(slew.negated());
+      master.setClockOffset(slew.multipliedBy(-index));
+      script.simulation.runFor(slew.multipliedBy(9));
+    }
+
+    restartMaster(master);
+
+    assertThat(script.await(script.admin.getClockStatus()).hasMajority()).isTrue();
+    assertRequestsAreServed();
+  }
+
+  /** The pauses lie between two polls of the region server, whose wall clock refutes no lead. */
+  @Test
+  @Tag("expected-failure")
+  void restartAfterShortPausesOfMasterProvesFalsePause() {
+    Node master = stopStandby();
+    script.cluster.getNodes(Role.REGION_SERVER).getFirst().setClockOffset(Duration.ofHours(2));
+    restartMaster(master);
+    for (int index = 0; index < 5; index++) {
+      pauseMachines(List.of(master), Duration.ofMillis(600));
+      master.setClockOffset(Duration.ZERO);
+      script.simulation.runFor(Duration.ofSeconds(1));
+    }
+    script.simulation.runFor(Duration.ofSeconds(5));
+
+    restartMaster(master);
+
+    script.assertRejected(script.admin.confirmClock(), "has measured a pause");
+  }
+
+  @Test
+  void correctionOfFastClocksBesideSuspendProvesNoPause() {
+    stepClocks(PAUSE);
+    confirmClock();
+    Node master = stopStandby();
+    List<Node> stoppedNodes = addHostsUntilServersAreHalf();
+    master.getProcess().kill();
+    stoppedNodes.forEach(node -> node.getProcess().kill());
+    Node witness = script.cluster.getNodes(Role.FILE_SERVER).getFirst();
+    var suspendedNodes = new ArrayList<>(listLiveNodesExcept(witness));
+    pauseMachines(suspendedNodes);
+    master.getBootClock().addRunningTime(PAUSE.negated());
+    suspendedNodes.add(master);
+    suspendedNodes.forEach(node -> node.getBootClock().addSuspend(PAUSE));
+    setClockOffsets(Duration.ZERO);
+
+    restartMaster(master);
+
+    confirmClock();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void lateProcessRestoresOnlyUndismissedPause(boolean hasLaterPause) {
+    setRetention(SHORT_AGE_LIMIT);
+    Node master = stopStandby();
+    Node lateWitness = script.cluster.getNodes(Role.FILE_SERVER).getFirst();
+    for (Node witness :
+        List.of(lateWitness, script.cluster.getNodes(Role.REGION_SERVER).getFirst())) {
+      witness.getBootClock().addRunningTime(PAUSE);
+      witness.setClockOffset(PAUSE);
+    }
+    script.simulation.runFor(Duration.ofSeconds(25));
+    lateWitness.getProcess().kill();
+    restartMaster(master);
+    script.assertRejected(script.admin.confirmClock(), "has measured a pause");
+    script.await(script.admin.confirmClock(getWallClockTime()));
+    if (hasLaterPause) {
+      pauseMachines(listLiveNodesExcept(lateWitness), Duration.ofSeconds(5));
+    }
+
+    lateWitness.start();
+    script.simulation.runFor(Duration.ofSeconds(8));
+
+    assertThat(script.await(script.admin.getClockStatus()).hasMajority()).isEqualTo(!hasLaterPause);
+  }
+
   /** Only the boot clock that has kept running repeats the proof. */
   @Test
   @Tag("expected-failure")
