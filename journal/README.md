@@ -419,6 +419,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [Running processes counted as stopped after the coordinators had moved](bugs/moved-coordinators-hide-running-processes.md)
 - [A timestamp in nanoseconds hides every later write](bugs/nanoseconds-hide-later-writes.md)
 - [A new master stalled shard repair while a file server ran 0.4.0](bugs/new-master-stalls-repair-on-old-file-servers.md)
+- [A new term restores a pause that never happened](bugs/new-term-restores-false-pause.md)
 - [No critical alert fires with two of three file servers down](bugs/no-critical-alert-without-file-server-quorum.md)
 - [No tool named the file servers for which a master's activation waited](bugs/no-tool-names-servers-that-activation-reads.md)
 - [Google's Node client read corrupt text from values above 1 MiB](bugs/node-client-reads-corrupt-text.md)
@@ -614,6 +615,7 @@ One entry per bug: its trigger, its cause and the fix.
 - [Some boots with clocks that are behind extend no lifetime](bugs/some-boots-behind-extend-no-lifetime.md)
 - [Spark ignores the options of a statement](bugs/spark-ignores-options-of-statement.md)
 - [A running Spark job fails while its seed restarts](bugs/spark-job-fails-while-seed-restarts.md)
+- [Spark jobs stay refused while ingest keeps a table's timestamps ahead](bugs/spark-job-refused-while-ingest-keeps-lead.md)
 - [Spark misreads two columns whose names differ only in case](bugs/spark-misreads-columns-that-differ-in-case.md)
 - [Spark reads `72F` as 72.0](bugs/spark-reads-unfit-text-as-number.md)
 - [A Spark query failed if two string literals differed only in invalid UTF-8](bugs/spark-rejects-literals-with-invalid-utf8.md)

@@ -24,6 +24,8 @@ A raised sequence is durable only with the owner's next write. If the job starts
 
 Letting every explicit timestamp that is not in the future raise the sequence would close this. It was rejected on reading: `MutationResolver` treats a timestamp that equals the sequence as assigned, so a second region would no longer record it as explicit, which updates need during an unconfirmed step.
 
+If only servers of 0.4.0 hold the table, the job still takes the driver's clock, as in that release. A tester's driver that was 60 s behind then wrote 100 rows that stayed behind earlier puts.
+
 ## Tests
 
 `JobTimestampTest`, of which six cases failed before the fix, and `LookupTest#asksEachOldServerOnceForTimestamp`. `JobTimestampTest#jobThatRanDuringJumpAndFailoverHidesLaterPut` shows what remains.

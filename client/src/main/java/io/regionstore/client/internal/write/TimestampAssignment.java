@@ -170,7 +170,7 @@ public final class TimestampAssignment {
         router.finish(this);
         reportFailure(
             new RequestRefusedException(
-                "the assigned timestamps of table '%s' are %d s ahead of cluster time, as after a correction of the clocks, so no single timestamp keeps the order of writes in all regions: wait for that long, write to a new table, or give each row a timestamp"
+                "the assigned timestamps of table '%s' are %d s ahead of cluster time, as after a correction of the clocks, so no single timestamp keeps the order of writes in all regions: give each row a timestamp, write to a new table, or wait for that long. With millisecond timestamps, stop the table's writers meanwhile"
                     .formatted(router.tableName, leadMicros / 1_000_000)));
       }
     }

@@ -4,11 +4,15 @@ import static io.regionstore.faulttest.simulation.ScriptedCluster.FAMILY;
 import static io.regionstore.faulttest.simulation.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.regionstore.client.AsyncTable;
 import io.regionstore.client.OperatorClient;
 import io.regionstore.client.RequestRefusedException;
 import io.regionstore.client.RowMutation;
+import io.regionstore.client.TableDefinition;
 import io.regionstore.faulttest.simulation.Node;
+import io.regionstore.runtime.Futures;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -83,6 +87,35 @@ class JobTimestampTest extends ClockScenario {
     script.put("z", "later");
 
     assertThat(script.get("z")).contains("job");
+  }
+
+  /** Each millisecond with a write advances the table's timestamps by one, so their lead stays. */
+  @Test
+  @Tag("expected-failure")
+  void acceptsJobAfterLeadHasElapsedUnderIngestWithMillisecondTimestamps() {
+    String tableName = "milliseconds";
+    Duration jump = Duration.ofSeconds(24);
+    script.await(
+        script.admin.createTable(
+            TableDefinition.create(tableName).withFamily(FAMILY).withMillisecondTimestamps()));
+    AsyncTable table = script.createClient().getAsyncTable(tableName);
+    stepClocks(jump);
+    script.await(table.put("a", FAMILY, "q", "earlier"));
+    stepClocks(Duration.ZERO);
+    confirmClock();
+
+    var puts = new ArrayList<CompletableFuture<Void>>();
+    // Without the writes, the lead would fall below the limit of 10 s in this time.
+    for (int index = 0; index < 14_000; index++) {
+      puts.add(table.put("row-" + index, FAMILY, "q", "value"));
+      script.simulation.runFor(Duration.ofMillis(1));
+    }
+    script.await(Futures.awaitAll(puts));
+
+    assertThat(
+            script.simulation.awaitFailure(
+                client.startTimestampAssignment(tableName), Duration.ofMinutes(1)))
+        .hasMessageContaining("stop the table's writers");
   }
 
   @Test
