@@ -76,7 +76,7 @@ final class AlteredNumbers {
     for (SchemaEnvelopes.Field field : envelopes.listFields(root, bytes)) {
       if (DiscardedValues.isDiscarded(field)
           && storedPaths.containsPath(record, root, field.path())) {
-        discardedValues.addField(field);
+        discardedValues.addField(field, storedPaths.hasTypeConversion());
       }
       Object alteredValue = findAlteredValue(field.getType(), field.node());
       if (alteredValue != null && storedPaths.containsPath(record, root, field.path())) {

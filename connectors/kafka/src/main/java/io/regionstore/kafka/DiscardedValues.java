@@ -26,11 +26,18 @@ final class DiscardedValues {
     };
   }
 
-  void addField(SchemaEnvelopes.Field field) {
+  /**
+   * Throws {@link DataException} if {@code field} has a default and {@code hasTypeConversion} is
+   * true, since its substitute can then be any value.
+   */
+  void addField(SchemaEnvelopes.Field field, boolean hasTypeConversion) {
     fieldsBySubstitute.put(field.getType().equals("array") ? Collection.class : null, field);
     // A transformation may replace the null by the schema's default.
     JsonNode defaultValue = field.schema().path("default");
     if (defaultValue.isTextual()) {
+      if (hasTypeConversion) {
+        throw createException(field);
+      }
       fieldsBySubstitute.put(
           field.getType().equals("bytes") ? byte[].class : defaultValue.asText(), field);
     }
@@ -46,9 +53,13 @@ final class DiscardedValues {
     SchemaEnvelopes.Field field =
         fieldsBySubstitute.get(value instanceof Collection ? Collection.class : substitute);
     if (field != null) {
-      throw new DataException(
-          "the converter has discarded the value of %s, which is a JSON %s but is declared as %s. Correct the value or the schema"
-              .formatted(field.path(), field.node().getNodeType(), field.getType()));
+      throw createException(field);
     }
+  }
+
+  private static DataException createException(SchemaEnvelopes.Field field) {
+    return new DataException(
+        "the converter has discarded the value of %s, which is a JSON %s but is declared as %s. Correct the value or the schema"
+            .formatted(field.path(), field.node().getNodeType(), field.getType()));
   }
 }

@@ -32,6 +32,7 @@ final class RecordMapper {
   private final List<ColumnMapping> columns;
   private final StoredPaths storedPaths;
   private final SchemaEnvelopes envelopes;
+  private final boolean isConsumedKeyStored;
   private final UnreadBytesCheck keyCheck;
   private final UnreadBytesCheck valueCheck;
 
@@ -49,6 +50,7 @@ final class RecordMapper {
             : columns.stream().map(ColumnMapping::field);
     storedPaths = StoredPaths.fromFields(Stream.concat(keyFields.stream(), cellFields), config);
     envelopes = new SchemaEnvelopes(config);
+    isConsumedKeyStored = storedPaths.hasKeyPath() && !config.isKeyReplaced();
     keyCheck = new UnreadBytesCheck(config, "key");
     valueCheck = new UnreadBytesCheck(config, "value");
     excludedNames = new HashSet<>(config.getList(SinkConfig.KEY_FIELDS));
@@ -72,7 +74,7 @@ final class RecordMapper {
     ConsumedRecords.findConsumedRecord(record)
         .ifPresent(
             consumed -> {
-              if (storedPaths.hasKeyPath()) {
+              if (isConsumedKeyStored) {
                 keyCheck.checkPart(consumed.key(), record.key());
               }
               valueCheck.checkPart(consumed.value(), record.value());

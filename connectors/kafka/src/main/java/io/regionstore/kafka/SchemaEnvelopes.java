@@ -27,7 +27,7 @@ final class SchemaEnvelopes {
       new ObjectMapper(JSON).reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
   /**
-   * A value of the payload whose schema is no container, or a declared array that is none.
+   * A payload value or default whose schema is no container, or a declared array that is none.
    *
    * @param path see {@link StoredPaths#paths}
    */
@@ -39,8 +39,12 @@ final class SchemaEnvelopes {
   }
 
   private final Map<String, JsonNode> configuredSchemasByRoot;
+  private final boolean isKeyUnparsed;
+  private final boolean isValueUnparsed;
 
   SchemaEnvelopes(SinkConfig config) {
+    isKeyUnparsed = config.isUnparsed("key.converter");
+    isValueUnparsed = config.isUnparsed("value.converter");
     configuredSchemasByRoot =
         Map.of(
             RecordField.KEY, parseSchema(config, "key.converter"),
@@ -59,6 +63,9 @@ final class SchemaEnvelopes {
 
   /** Returns the non-null fields in the part {@code root}, or none if it is no such JSON. */
   List<Field> listFields(String root, byte[] bytes) {
+    if (root.equals(RecordField.KEY) ? isKeyUnparsed : isValueUnparsed) {
+      return List.of();
+    }
     var fields = new ArrayList<Field>();
     try {
       JsonNode json = READER.readTree(bytes);
@@ -75,10 +82,15 @@ final class SchemaEnvelopes {
   }
 
   private static void addFields(String path, JsonNode schema, JsonNode node, List<Field> fields) {
+    String type = schema.path("type").asText();
     if (node.isNull() || node.isMissingNode()) {
+      // The converter substitutes the default. A mismatched one of string or bytes stays null.
+      if (schema.hasNonNull("default") && !type.equals("string") && !type.equals("bytes")) {
+        addFields(path, schema, schema.path("default"), fields);
+      }
       return;
     }
-    switch (schema.path("type").asText()) {
+    switch (type) {
       case "struct" -> {
         for (JsonNode fieldSchema : schema.path("fields")) {
           String name = fieldSchema.path("field").asText();

@@ -138,6 +138,17 @@ final class SinkConfig extends AbstractConfig {
     return listTransformations().stream().anyMatch(transformation -> !transformation.isFilter());
   }
 
+  /** Returns whether no byte of a consumed key reaches the sink. */
+  boolean isKeyReplaced() {
+    // A custom transformation may copy the key to the value first.
+    return !hasCustomTransformation()
+        && listTransformations().stream().anyMatch(TransformationConfig::isKeyReplacement);
+  }
+
+  private boolean hasCustomTransformation() {
+    return listTransformations().stream().anyMatch(TransformationConfig::isCustom);
+  }
+
   List<TransformationConfig> listTransformations() {
     return TransformationConfig.parseList(originals(), "transforms").stream()
         .map(alias -> new TransformationConfig(originalsWithPrefix("transforms." + alias + ".")))
@@ -159,7 +170,24 @@ final class SinkConfig extends AbstractConfig {
   /** Returns whether {@code converterProperty} is the name or an alias of {@code JsonConverter}. */
   boolean hasJsonConverter(String converterProperty) {
     return Set.of("org.apache.kafka.connect.json.JsonConverter", "JsonConverter", "Json")
-        .contains(getText(selectSource(converterProperty).originals(), converterProperty, ""));
+        .contains(getConverterName(converterProperty));
+  }
+
+  /** Returns whether neither {@code converterProperty} nor a transformation parses any JSON. */
+  boolean isUnparsed(String converterProperty) {
+    return !hasCustomTransformation()
+        && Set.of(
+                "org.apache.kafka.connect.converters.ByteArrayConverter",
+                "ByteArrayConverter",
+                "ByteArray",
+                "org.apache.kafka.connect.storage.StringConverter",
+                "StringConverter",
+                "String")
+            .contains(getConverterName(converterProperty));
+  }
+
+  private String getConverterName(String converterProperty) {
+    return getText(selectSource(converterProperty).originals(), converterProperty, "");
   }
 
   /** Returns the name of the charset in which {@code StringConverter} decodes a record. */

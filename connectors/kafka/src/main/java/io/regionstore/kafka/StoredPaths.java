@@ -16,8 +16,13 @@ import org.apache.kafka.connect.sink.SinkRecord;
  * @param paths the mapped dotted paths, which start with {@code $key} or {@code $value}
  * @param movedPaths see {@link TransformationConfig#listMovedPaths}
  * @param hasTransformation whether any field may be moved or dropped, or get another type
+ * @param hasTypeConversion see {@link TransformationConfig#mayConvertType}
  */
-record StoredPaths(List<String> paths, List<String> movedPaths, boolean hasTransformation) {
+record StoredPaths(
+    List<String> paths,
+    List<String> movedPaths,
+    boolean hasTransformation,
+    boolean hasTypeConversion) {
   /** With {@code schemas.enable}, the converter returns this member of the JSON. */
   private static final String PAYLOAD = ".payload";
 
@@ -29,7 +34,8 @@ record StoredPaths(List<String> paths, List<String> movedPaths, boolean hasTrans
                 .map(name -> name.startsWith("$") ? name : RecordField.VALUE + "." + name)),
         addPayloadPaths(
             config.listTransformations().stream().flatMap(TransformationConfig::listMovedPaths)),
-        config.hasTransformation());
+        config.hasTransformation(),
+        config.listTransformations().stream().anyMatch(TransformationConfig::mayConvertType));
   }
 
   private static List<String> addPayloadPaths(Stream<String> paths) {

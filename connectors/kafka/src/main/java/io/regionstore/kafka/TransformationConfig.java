@@ -26,6 +26,23 @@ record TransformationConfig(Map<String, Object> properties) {
     return getKafkaType().equals("Filter");
   }
 
+  /** Returns whether the class is not Kafka's, so that its effect on a record is unknown. */
+  boolean isCustom() {
+    return getKafkaType().isEmpty();
+  }
+
+  /** Returns whether the transformation may convert a field to another type. */
+  boolean mayConvertType() {
+    return isCustom()
+        || getKafkaType().startsWith("Cast$")
+        || getKafkaType().startsWith("TimestampConverter$");
+  }
+
+  /** Returns whether the transformation replaces the key of every record. */
+  boolean isKeyReplacement() {
+    return getKafkaType().equals("ValueToKey") && properties.get("predicate") == null;
+  }
+
   /** Returns the dotted paths of the values that the transformation may copy to another path. */
   Stream<String> listMovedPaths() {
     String type = getKafkaType();
