@@ -8,6 +8,7 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Date;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -161,6 +162,8 @@ final class AlteredNumbers {
       throw new DataException(
           "the converter has changed the number %s to %s. Send it as a JSON string, or store the whole value with ByteArrayConverter"
               .formatted(literalsByConvertedValue.get(value), value));
+    } else if (value instanceof Date date) {
+      checkValue(date.toInstant().toEpochMilli());
     } else if (value instanceof Map<?, ?> map) {
       map.keySet().stream().filter(Number.class::isInstance).forEach(this::checkValue);
       map.values().forEach(this::checkValue);

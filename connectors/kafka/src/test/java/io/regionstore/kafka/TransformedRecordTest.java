@@ -304,6 +304,29 @@ class TransformedRecordTest {
         .hasMessageContaining("the converter has changed");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"'1799222400000'", "18446744073709551615"})
+  void rejectsChangedNumberThatIsConvertedToTimestamp(String literal) throws Exception {
+    String chain = "TimestampConverter$Value field=bad target.type=Timestamp";
+
+    assertThatThrownBy(() -> mapRecord(createRecord("int32", "1", "int64", literal), "bad", chain))
+        .hasMessageContaining("the converter has changed");
+    assertSameCells(
+        mapRecord(createRecord("int32", "1", "int64", "0"), "bad", chain),
+        mapRecord(createRecord("int32", "1", "string", "'1970-01-01T00:00:00.000Z'"), "bad", ""));
+  }
+
+  @Test
+  @Tag("expected-failure")
+  void rejectsChangedNumberThatIsFormattedAsTime() throws Exception {
+    SinkRecord record = createRecord("int32", "1", "int64", "'1799222400000'");
+
+    assertSameCells(
+        mapRecord(
+            record, "bad", "TimestampConverter$Value field=bad target.type=string format=yyyy"),
+        mapRecord(createRecord("int32", "1", "string", "'1970'"), "bad", ""));
+  }
+
   @Test
   @Tag("expected-failure")
   void acceptsUnstoredDiscardedValueWithDefaultAfterFlattenAndCast() {
