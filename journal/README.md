@@ -591,16 +591,22 @@ One entry per bug: its trigger, its cause and the fix.
 - [The Kafka sink mixes two records with the same key and timestamp](bugs/sink-mixes-records-with-same-timestamp.md)
 - [The Kafka sink rejects doubles that RapidJSON has printed](bugs/sink-rejects-doubles-with-inexact-last-digit.md)
 - [The Kafka sink rejects a real `-1`, and stores a changed one after a cast](bugs/sink-rejects-number-beside-unstored-one.md)
+- [The Kafka sink rejects a raw value for a JSON schema in its text](bugs/sink-rejects-raw-value-after-router.md)
+- [The Kafka sink rejects a record for a key that ValueToKey has replaced](bugs/sink-rejects-record-for-replaced-key.md)
 - [The Kafka sink rejects a correct 0 or false beside a dropped field of the wrong type](bugs/sink-rejects-zero-beside-dropped-field.md)
 - [The Kafka sink stores an unpaired surrogate as `?`](bugs/sink-replaces-unpaired-surrogate.md)
 - [The Kafka sink skips 500 records if it is resumed during a rebalance](bugs/sink-skips-records-after-resume-in-rebalance.md)
 - [The Kafka sink stalls after a resume with a full buffer](bugs/sink-stalls-after-resume-with-full-buffer.md)
+- [The Kafka sink stores a schema default that the converter has changed](bugs/sink-stores-changed-schema-default.md)
+- [The Kafka sink stores a converted default in place of a discarded value](bugs/sink-stores-converted-default.md)
 - [The Kafka sink stores one field's digits in another](bugs/sink-stores-digits-of-other-field.md)
 - [The Kafka sink stores `18446744073709551615` as `-1`](bugs/sink-stores-other-number-than-record.md)
 - [The Kafka sink stores a record of which the converter has skipped bytes](bugs/sink-stores-record-with-unread-bytes.md)
+- [The Kafka sink stores the time of a number that the converter has changed](bugs/sink-stores-time-of-changed-number.md)
 - [The Kafka sink stores what the converter has cast to a declared type](bugs/sink-stores-value-cast-to-declared-type.md)
 - [The Kafka sink writes nothing while commits are slow](bugs/sink-writes-nothing-with-slow-commits.md)
 - [The Kafka sink swaps two records with the same key and timestamp](bugs/sink-writes-rows-of-revoked-partition.md)
+- [A slew of the master's clock erases a proved pause](bugs/slew-of-master-erases-proved-pause.md)
 - [A time service that slews the clocks erases cells early](bugs/slewed-clocks-erase-cells.md)
 - [A correction in many steps expires puts early](bugs/slewed-correction-drops-lifetime-extensions.md)
 - [Large values on a saturated link exhaust direct memory, and servers are declared dead in turn](bugs/slow-clients-exhaust-direct-memory.md)

@@ -49,7 +49,8 @@ In `UnauthorizedCallerTest`, some calls waited until their deadline. The gateway
 
 ## The latest testers
 
-Testers tried each group of fixes up to `4b5772fc`, and most groups had a gap or a regression. The small corrections after that commit have only their tests and scripts.
+Testers tried each group of fixes up to `915175c6`, and most groups had a gap or a regression. The small corrections after that commit have only their tests and scripts.
+At `17268265`, a model checker compared 364,510 mutations and 469,406 stream changes across 141 faults, and found no difference. One run that mixed releases had a violation whose report was lost. It may have been a replica's documented wait for servers of 0.4.0.
 History checkers found no lost, doubled or stale write in about 230,000 operations at `68a487b2`, and in about 410,000 at `f8b09b07` without a stable coordinator quorum.
 
 ## Not measured
@@ -65,7 +66,8 @@ These come from reading the code. None was reproduced.
 
 - A replica behind over 256 drops of changed families keeps all cells of the oldest ones until it reaches their drops, so its reads could show cells that the source's last rule had hidden.
 - An unfinished `prune` in a copy of a cluster counts backups from its first listing, if it had not listed its location when the copy was taken.
-- A promoted replica has no record of earlier loads. `undrop` of a replica that was dropped during its first copy was not tried.
+- A promoted replica has no record of earlier loads. `undrop` of a replica that was dropped during its first copy could give a writable table that lacks rows.
+- With thousands of replica regions on a server, the checkpoint interval can exceed the change retention, so a restart could copy all rows again.
 - A restore fills the gaps of packed files with zeros, so it may write far more than its backup's size. `--max-rate` below `--parallelism` gives a directory job a chunk length of 0.
 - In a row within 9 bytes of 32 MiB, an overwrite of equal size was once rejected after a rule change.
 - A restore's clone and `createReplica` send no drop count, so after over 512 drops between two attempts they could recreate a dropped table.
@@ -76,6 +78,8 @@ These come from reading the code. None was reproduced.
 ### Clocks
 
 - A pause could count twice after queued heartbeats, until the next vote. A proved lead could be lowered twice while the master's host slews forward.
+- Once each, a new term lost the proof of a pause after a suspend of all hosts, and after a reboot of both paused hosts. Puts were backdated by 6 s, but `check` warned, and the tested cell did not expire early.
+- A host that was down during `clock confirm --time` could restore the dismissed pause when it starts.
 - Once, short repeated pauses of the master's host left a step of 1.5 s unconfirmed.
 - Once, `clock status` found no active master for 30 s after a pause, and once a master refused connections after one. Neither log was kept. A later tester twice found a process unreachable after an emulated pause, and did not rule out the harness.
 
@@ -96,7 +100,9 @@ These come from reading the code. None was reproduced.
 
 ### Clients and the gateway
 
-- `JsonConverter` may turn a number in an optional `string` field into null, so that the sink stores no cell.
+- The sink rejects JSON in UTF-16 or UTF-32 with a final zero character, as data after its value. That was seen once.
+- A Spark job asks the table's shards for their timestamps one after another, which took 4 to 6 s for 24 shards under ingest. Hundreds of servers were not tried.
+- Loads that wait for a slow range delete keep their slots and memory, and could delay other tables' loads.
 - The sink's longest lease plus its operation timeout equals the session timeout, with no margin. With `group.instance.id`, a fenced task that reaches no broker may write until its lease ends.
 - In one run on overloaded CPUs, a Connect worker refused connections after a pause of 9 s. Its log was not kept.
 - A gateway of 0.4.0 rejected a query within 31 bytes of the limit that a newer one had prepared.

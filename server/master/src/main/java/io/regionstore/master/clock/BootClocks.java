@@ -215,7 +215,7 @@ final class BootClocks {
                 + sample.computeMaxUnknownSlewMicros(localClock, endMicros);
         long runningMicros =
             measureRunningTime(List.of(stored), endMicros - maxSlewMicros).minOffsetMicros();
-        long medianMicros = measureMaxMedianMicros(storedSamples, endMicros);
+        long medianMicros = measureRunningTime(storedSamples, endMicros).maxOffsetMicros();
         long leadMicros =
             runningMicros
                 - ClockBounds.clampToDrift(runningMicros, runningMicros)
@@ -226,15 +226,6 @@ final class BootClocks {
       }
     }
     return leadsByProcessName;
-  }
-
-  /** Returns an upper bound on the median host's elapsed time, which includes its suspends. */
-  private long measureMaxMedianMicros(List<BootClockSample> storedSamples, long endMicros) {
-    List<BootClockSample> unadjustedSamples =
-        storedSamples.stream().map(it -> it.toBuilder().clearSuspendMicros().build()).toList();
-    return Math.max(
-        measureRunningTime(storedSamples, endMicros).maxOffsetMicros(),
-        measureRunningTime(unadjustedSamples, endMicros).maxOffsetMicros());
   }
 
   private ClockBounds measureRunningTime(List<BootClockSample> storedSamples, long endMicros) {

@@ -491,9 +491,30 @@ class PausedHostTest extends ClockScenario {
   }
 
   @Test
-  void correctionOfFastClocksBesideSuspendProvesNoPause() {
+  void suspendOfSlowHostsHidesNoPauseInDowntime() {
+    Node master = suspendMostHostsWithoutMaster();
+
+    restartMaster(master);
+
+    script.assertRejected(script.admin.confirmClock(), "has measured a pause");
+  }
+
+  /** The boot clocks and cluster time change as in the preceding test. */
+  @Test
+  @Tag("expected-failure")
+  void correctionOfFastClocksBesideSuspendProvesFalsePause() {
     stepClocks(PAUSE);
     confirmClock();
+    Node master = suspendMostHostsWithoutMaster();
+    setClockOffsets(Duration.ZERO);
+
+    restartMaster(master);
+
+    script.assertRejected(script.admin.confirmClock(), "has measured a pause");
+  }
+
+  /** Returns the stopped master. The wall clocks omit the suspend, and one file server runs. */
+  private Node suspendMostHostsWithoutMaster() {
     Node master = stopStandby();
     List<Node> stoppedNodes = addHostsUntilServersAreHalf();
     master.getProcess().kill();
@@ -502,13 +523,33 @@ class PausedHostTest extends ClockScenario {
     var suspendedNodes = new ArrayList<>(listLiveNodesExcept(witness));
     pauseMachines(suspendedNodes);
     master.getBootClock().addRunningTime(PAUSE.negated());
+    master.setClockOffset(PAUSE.negated());
     suspendedNodes.add(master);
     suspendedNodes.forEach(node -> node.getBootClock().addSuspend(PAUSE));
-    setClockOffsets(Duration.ZERO);
+    return master;
+  }
 
-    restartMaster(master);
+  @Test
+  @Tag("expected-failure")
+  void slewOfMasterErasesProofOfPause() {
+    setRetention(SHORT_AGE_LIMIT);
+    Node master = stopStandby();
+    Duration pause = Duration.ofSeconds(4);
+    pauseAllButOneFileServer(pause);
+    script.assertRejected(script.admin.confirmClock(), "has measured a pause");
+    Duration slew = Duration.ofMillis(50);
+    for (int index = 1; index <= 80; index++) {
+      pauseMachines(List.of(master), slew);
+      master.getBootClock().addSlew(slew.negated());
+      master.setClockOffset(slew.multipliedBy(-index).minus(pause));
+      script.simulation.runFor(slew.multipliedBy(9));
+    }
 
-    confirmClock();
+    long timestampMicros = assignTimestamp(script.table);
+
+    Node witness = script.cluster.getNodes(Role.FILE_SERVER).getFirst();
+    long trueMicros = witness.getProcess().getContext().environment().getWallClockMicros();
+    assertThat(timestampMicros).isLessThan(trueMicros - 3_000_000);
   }
 
   @ParameterizedTest
